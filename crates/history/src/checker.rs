@@ -133,6 +133,11 @@ impl Checker {
         &self.summary
     }
 
+    /// Removes `Summary::violations`, which makes room for later ones.
+    pub fn take_violations(&mut self) -> Vec<Violation> {
+        std::mem::take(&mut self.summary.violations)
+    }
+
     /// Returns the number of blocks with a request in flight or with more than one legal value.
     pub fn get_unsettled_block_count(&self) -> usize {
         self.blocks.registers.len()

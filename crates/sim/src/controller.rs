@@ -183,6 +183,9 @@ impl Process for ControllerProcess {
                     }
                     Output::CommandFinished { id, result } => {
                         tracing::info!(error = ?result.as_ref().err(), ?id, "the command ended");
+                        if let Err(error) = &result {
+                            environment.monitor.allowed_losses.observe_error(id, error);
+                        }
                         environment.command_results.insert(id, result);
                     }
                 }

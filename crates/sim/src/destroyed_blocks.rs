@@ -10,6 +10,7 @@ use voldrain_history::Operation;
 use voldrain_storage::{ExtentContent, ReplicaStore};
 use voldrain_types::{BLOCK_SIZE, Member, Timestamp, VolumeRecord};
 
+use crate::host::get_history_key;
 use crate::operator::SETTLE_TIMEOUT;
 use crate::process::get_node_name;
 use crate::replica_contents::scan_replica;
@@ -73,7 +74,9 @@ impl World {
         let has_store_resumed = std::mem::replace(&mut self.failed_store_count, failed_count) > failed_count;
         self.has_any_store_resumed |= has_store_resumed;
         let open_count = (self.nodes.iter())
-            .filter(|(index, _)| self.nodes_with_accepted_loss.contains(&get_node_name(**index)))
+            .filter(|(index, _)| {
+                self.environment.monitor.allowed_losses.is_node_replaced(&get_node_name(**index))
+            })
             .map(|(_, node)| node.replica_statuses.len())
             .sum();
         let has_replica_opened = std::mem::replace(&mut self.open_replica_count, open_count) < open_count;
@@ -84,7 +87,9 @@ impl World {
         for record in self.environment.monitor.records.clone().values() {
             let is_present =
                 |member: &Member| stores.iter().any(|store| store.get_state(member.replica).is_some());
-            if record.iter_required_members().all(is_present) {
+            let is_allowed =
+                self.environment.monitor.allowed_losses.includes_volume(get_history_key(record.uuid));
+            if is_allowed && record.iter_required_members().all(is_present) {
                 self.note_blocks_without_copy(&mut stores, record);
             }
         }

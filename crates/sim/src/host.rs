@@ -20,6 +20,11 @@ use crate::process::{Environment, Process, get_node_endpoint, resolve_endpoint};
 const MAX_REQUESTS_IN_FLIGHT: usize = 24;
 const MAX_REVOKED_REQUESTS_IN_FLIGHT: usize = 3;
 
+/// Returns the volume's identifier in the hosts' history.
+pub fn get_history_key(volume: Uuid) -> u64 {
+    volume.as_u64_pair().0 ^ volume.as_u64_pair().1
+}
+
 pub fn get_host_nqn(index: usize) -> String {
     format!("nqn.2014-08.org.example:host-{index}")
 }
@@ -166,7 +171,7 @@ impl HostProcess {
         let block_size = info.block_size as usize;
         environment.monitor.coverage.request_count += 1;
         let id = environment.monitor.coverage.request_count;
-        let volume = info.uuid.as_u64_pair().0 ^ info.uuid.as_u64_pair().1;
+        let volume = get_history_key(info.uuid);
         let request = Request { volume, id, operation, first_block, block_count };
         tracing::trace!(?request);
         environment.monitor.checker.begin_request(request);

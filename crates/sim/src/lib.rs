@@ -3,6 +3,7 @@
 //! It runs the production replicator, disk store with its recovery, NVMe target, client and
 //! reconciler on simulated clocks, disks and TCP. A seed fixes everything, so it replays a failure.
 
+mod allowed_losses;
 mod bandwidth;
 mod catch_up_faults;
 mod controller;

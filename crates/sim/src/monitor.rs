@@ -12,6 +12,9 @@ use voldrain_types::{
     VolumeId, VolumeRecord,
 };
 
+use crate::allowed_losses::AllowedLosses;
+use crate::host::get_history_key;
+
 /// What a run exercised, so that a test can require its faults to have had an effect.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Coverage {
@@ -82,8 +85,15 @@ pub struct Monitor {
     pub deleted_volumes: BTreeSet<VolumeId>,
     /// The (host index, volume) pairs that a detach or a deletion was submitted for. Their requests may fail.
     pub revoked_attachments: BTreeSet<(usize, Uuid)>,
-    /// The operator has accepted a loss, or several disks of a volume were rolled back.
+    /// The operator may accept a loss, and several disks of a volume may be rolled back.
     pub allows_data_loss: bool,
+    pub allowed_losses: AllowedLosses,
+    /// The first read of each volume that has missed a write, by `get_history_key`.
+    pub lost_writes: BTreeMap<u64, String>,
+    /// Likewise, the first sign in its replicas of a second history.
+    forks: BTreeMap<u64, String>,
+    /// The lowest `min_copies` of each epoch.
+    min_copy_counts: BTreeMap<(VolumeId, Epoch), u8>,
     /// The blocks, with their volumes, that an accepted loss has left without an intact copy.
     pub destroyed_blocks: BTreeMap<(Uuid, u64), crate::destroyed_blocks::DestroyedBlock>,
     pub max_latency: Duration,
@@ -111,15 +121,20 @@ impl Monitor {
         }
     }
 
-    pub fn get_violation(&self) -> Option<String> {
-        let history_violation = self.checker.get_summary().violations.iter().find(|violation| {
-            use ViolationKind::{GhostWrite, LostWrite, ReadRegression, StaleRead};
-            !(self.allows_data_loss
-                && matches!(violation.kind, LostWrite | StaleRead | ReadRegression | GhostWrite))
-        });
-        self.violation
-            .clone()
-            .or_else(|| history_violation.map(|violation| format!("history: {violation:?}")))
+    pub fn find_violation(&mut self) -> Option<String> {
+        use ViolationKind::{GhostWrite, LostWrite, ReadRegression, StaleRead};
+        for violation in self.checker.take_violations() {
+            let message = format!("history: {violation:?}");
+            match violation.kind {
+                LostWrite | StaleRead | ReadRegression | GhostWrite => {
+                    _ = self.lost_writes.entry(violation.volume).or_insert(message)
+                }
+                _ => self.require(false, || message),
+            }
+        }
+        let mut losses = self.forks.iter().chain(&self.lost_writes);
+        let forbidden_loss = losses.find(|(volume, _)| !self.allowed_losses.includes_volume(**volume));
+        self.violation.as_ref().or(forbidden_loss.map(|(_, message)| message)).cloned()
     }
 
     /// An unconfirmed `record` that repeats the revision of an earlier one grants nothing that the earlier one did not.
@@ -142,10 +157,14 @@ impl Monitor {
     fn observe_record(&mut self, record: Arc<VolumeRecord>) {
         self.committed_records.insert((record.id, record.revision), record.clone());
         self.latest_epochs.insert(record.id, record.epoch);
+        let min_copy_count =
+            self.min_copy_counts.entry((record.id, record.epoch)).or_insert(record.min_copies);
+        *min_copy_count = record.min_copies.min(*min_copy_count);
         for member in &record.members {
             let owner = *self.replica_owners.entry(member.replica).or_insert((record.uuid, member.node));
             // The disk of a deleted node can be accepted under a new identifier.
-            self.require(owner.0 == record.uuid && (owner.1 == member.node || self.allows_data_loss), || {
+            let is_loss_allowed = self.allowed_losses.includes_volume(get_history_key(record.uuid));
+            self.require(owner.0 == record.uuid && (owner.1 == member.node || is_loss_allowed), || {
                 format!("replica {} was handed out again", member.replica)
             });
         }
@@ -242,11 +261,32 @@ impl Monitor {
         *last = state.get_last_position().sequence.max(*last);
         let Position { epoch, sequence } = state.committed;
         let first_epoch = *self.committed_epochs.entry((state.volume, sequence)).or_insert(epoch);
-        self.require(first_epoch == epoch || self.allows_data_loss, || {
-            format!(
-                "I7: entry {sequence} of volume {} was committed from epochs {first_epoch} and {epoch}",
-                state.volume
-            )
+        if first_epoch != epoch {
+            let uuid = self.replica_owners.get(&replica).map(|(uuid, _)| *uuid).unwrap_or_default();
+            self.forks.entry(get_history_key(uuid)).or_insert_with(|| {
+                format!(
+                    "I7: entry {sequence} of volume {} was committed from epochs {first_epoch} and {epoch}",
+                    state.volume
+                )
+            });
+        }
+    }
+
+    /// Checks that `min_copies` replicas of the volume of `replica` have logged its committed entry.
+    pub fn check_copy_count(&mut self, replica: ReplicaId, state: &ReplicaState) {
+        let (volume, committed) = (state.volume, state.committed);
+        let (Some(&min_count), Some(&(uuid, _))) =
+            (self.min_copy_counts.get(&(volume, committed.epoch)), self.replica_owners.get(&replica))
+        else {
+            return;
+        };
+        let has_entry =
+            |replica| self.last_sequences.get(replica).is_some_and(|last| *last >= committed.sequence);
+        let copies =
+            self.replica_owners.iter().filter(|(replica, owner)| owner.0 == uuid && has_entry(*replica));
+        let count = copies.count();
+        self.require(count >= min_count.into(), || {
+            format!("I3: volume {volume} acknowledged {committed:?} on {count} of {min_count} copies")
         });
     }
 

@@ -66,15 +66,11 @@ impl World {
     }
 
     pub(crate) fn submit_command(&mut self, command: Command) -> Option<CommandId> {
-        if let Command::ReplaceNode { node, request } = &command
-            && request.accept_data_loss
-        {
-            self.nodes_with_accepted_loss.push(node.clone());
-        }
         let index = self.find_leader()?;
         self.command_count += 1;
         let id = CommandId(self.command_count);
         tracing::info!(time = ?self.environment.now, ?command);
+        self.allow_loss_by_command(id, &command);
         self.controllers.get_mut(&index)?.reconciler.as_mut()?.submit_command(
             self.environment.now,
             id,

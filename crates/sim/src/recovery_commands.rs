@@ -83,15 +83,15 @@ fn build_orphan_deletion(orphan: &api::Orphan, force: bool) -> Command {
 }
 
 impl World {
-    /// From now on reads may return lost writes, or miss acknowledged ones.
+    /// From now on a volume may lose acknowledged writes once an accepted loss or a rollback has affected it.
     pub fn allow_data_loss(&mut self) {
         self.environment.monitor.allows_data_loss = true;
     }
 
     /// Fails if any read so far has missed an acknowledged write, also one whose loss was allowed.
     pub fn check_no_lost_write(&self) -> Result<(), Failure> {
-        let violation = self.environment.monitor.checker.get_summary().violations.first();
-        violation.map_or(Ok(()), |violation| Err(self.build_failure(true, format!("history: {violation:?}"))))
+        let lost_write = self.environment.monitor.lost_writes.values().next();
+        lost_write.map_or(Ok(()), |message| Err(self.build_failure(true, message.clone())))
     }
 
     fn run_recovery_step(&mut self, step: Step) -> Result<(), Failure> {

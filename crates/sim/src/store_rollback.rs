@@ -85,6 +85,7 @@ impl World {
             let revealing_records = saved_records.filter(|_| !monitor.allows_data_loss);
             let surviving_records = Vec::from_iter(restored_records.chain(revealing_records));
             monitor.rewind_records(&surviving_records);
+            self.allow_loss_by_store_rollback();
         }
         self.forget_unsaved_labels();
         self.environment.store.records = records;

@@ -68,8 +68,7 @@ pub struct World {
     /// The nodes that had a failed store after the last step.
     pub(crate) failed_store_count: usize,
     pub(crate) has_any_store_resumed: bool,
-    /// The nodes that a `replace node --accept-data-loss` has named, and their open replicas after the last step.
-    pub(crate) nodes_with_accepted_loss: Vec<String>,
+    /// The open replicas, after the last step, of the nodes that a `replace node --accept-data-loss` has named.
     pub(crate) open_replica_count: usize,
     pub(crate) forced_detaches: Vec<ForcedDetach>,
     pub(crate) store_backup: Option<BTreeMap<RecordKey, Vec<u8>>>,
@@ -108,7 +107,6 @@ impl World {
             retirements: RetirementCheck::default(),
             failed_store_count: 0,
             has_any_store_resumed: false,
-            nodes_with_accepted_loss: Vec::new(),
             open_replica_count: 0,
             forced_detaches: Vec::new(),
             store_backup: None,
@@ -179,7 +177,7 @@ impl World {
             self.observe_retirements();
             self.observe_lost_logs(false);
             self.accept_approved_disks();
-            if let Some(violation) = self.environment.monitor.get_violation() {
+            if let Some(violation) = self.environment.monitor.find_violation() {
                 return Err(self.build_failure(true, violation));
             } else if step_count > MAX_STEPS_PER_INSTANT {
                 return Err(self.build_failure(false, format!("busy loop in {next:?}")));
@@ -317,6 +315,9 @@ impl World {
 
     fn end_node(&mut self, index: usize, has_power: bool) {
         if let Some(node) = self.nodes.remove(&index) {
+            if !node.replica_statuses.is_empty() {
+                self.environment.monitor.allowed_losses.end_replacement(&node.disk.identity.node_name);
+            }
             self.offline_disks.insert(index, node.crash(&mut self.environment, has_power));
             self.schedules.remove(&Machine::Node(index));
         }

@@ -47,6 +47,7 @@ impl World {
     pub fn roll_back_disk(&mut self, index: usize) {
         assert!(!self.nodes.contains_key(&index), "node {index} is running");
         if let Some(copy) = self.disk_copies.remove(&index) {
+            self.allow_loss_by_disk_rollback(index);
             let NodeDisk { identity, is_approved, mut additional, .. } = self.get_disk(index).clone();
             for (disk, old) in additional
                 .iter_mut()

@@ -58,13 +58,18 @@ impl NodeProcess {
     ) {
         self.observe_replicas(environment);
         let store = self.shards[shard].core.replicator.get_store();
-        let mut states = store.list_replicas().into_iter().filter_map(|replica| store.get_state(replica));
+        let mut states = store
+            .list_replicas()
+            .into_iter()
+            .filter_map(|replica| Some((replica, store.get_state(replica)?)));
         if let Some(saved) = self.disk.inventory.volumes.get(&volume) {
             environment.monitor.observe_saved_record(saved);
         }
-        if let Some(state) = states.find(|state| state.volume == volume) {
+        if let Some((replica, state)) = states.find(|(_, state)| state.volume == volume) {
+            environment.monitor.check_copy_count(replica, state);
             environment.monitor.observe_acknowledgement(volume, state.committed);
         }
+        // The shard has one counter for all volumes, so this adds to the check above only if none may use one copy.
         let count = self.shards[shard].core.replicator.get_statistics().single_copy_write_count;
         let allows_single_copy = environment
             .monitor

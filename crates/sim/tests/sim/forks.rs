@@ -70,3 +70,17 @@ fn salvage_does_not_merge_a_forked_member_that_no_target_has_contacted() {
         wait_for_orphan(world, 2)
     });
 }
+
+#[test]
+fn loss_is_a_violation_in_a_volume_that_no_allowed_fault_has_affected() {
+    let result = run_script(create_settings(0), |world| {
+        [0, 1, 2, 5].into_iter().for_each(|node| world.copy_disk(node));
+        write_blocks(world, 0..8)?;
+        [0, 1, 2, 5].into_iter().for_each(|node| world.cut_power(node));
+        (0..3).for_each(|node| world.roll_back_disk(node));
+        world.allow_data_loss();
+        world.roll_back_disk(5);
+        Ok(())
+    });
+    assert!(result.is_err_and(|failure| failure.is_safety_violation));
+}

@@ -1,0 +1,13 @@
+# Three of the simulator's checks excused too much
+
+**Found by** a model that reviewed the tests. They had no script.
+
+| Check | Excused | Excuses now |
+|---|---|---|
+| Lost writes and forks | Every volume, once a run allowed any loss. Those violations also filled the checker's list of 100, which hid all later ones | The volumes that an accepted loss or a rollback has affected. A refused command affects none |
+| Destroyed blocks | A node that any `replace node --accept-data-loss` had named, for ever | Its volumes, unless the command was refused, until a process has run on the accepted disk |
+| Writes on one copy | Every volume, if one had `min_copies` 1 | None: the replicas that have logged each acknowledged entry are counted |
+
+The stricter checks found no bug in the seeds of the test suite.
+
+**Test.** `loss_is_a_violation_in_a_volume_that_no_allowed_fault_has_affected`.
