@@ -1,6 +1,6 @@
 # A read of a block that was corrupt everywhere hung beside a stale replica
 
-**Found by** a model that tested the public part: `public/corrupt-read-hangs`. It got no answer in 35 s.
+**Found by** a model that tested the public part: `public/corrupt-read-hangs`. It got no answer in 35 s. A model that tested the core found the same hang for a block that only the stale replicas or the delta had intact: `core-one-corrupt-block-hangs-in-wave`.
 
 **Cause.** A repair asked for the contents at the target's position, which a stale replica refuses, and gave up only after every full member had reported the block corrupt.
 

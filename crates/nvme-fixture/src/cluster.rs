@@ -95,6 +95,7 @@ impl MemoryCluster {
             lifecycle: Lifecycle::Active,
             deferrable_replica: None,
             history_epoch: Default::default(),
+            min_position: Default::default(),
             revision: Default::default(),
             is_shared: false,
             rate_limits: Default::default(),

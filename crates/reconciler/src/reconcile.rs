@@ -226,6 +226,7 @@ impl Reconciler {
         if volume.is_in_store && !self.recovery.is_volume_frozen(cluster, volume) {
             let verdicts = self.detector.record_member_failures(cluster, id);
             apply_verdicts(cluster, verdicts);
+            crate::min_positions::record_min_position(cluster, id);
             reconcile_target(cluster, id);
             self.moves.reconcile_volume(cluster, id);
             crate::replica_moves::reconcile_volume(cluster, id);

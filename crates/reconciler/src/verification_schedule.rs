@@ -1,7 +1,7 @@
 //! Has every volume's replicas compared once in each `verify_interval`, and before it is lowered to one replica, with one
 //! comparison on a node at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -15,12 +15,16 @@ use crate::state::{ClusterState, Volume};
 /// A new leader first repairs what failed with its predecessor.
 const START_DELAY: Duration = Duration::from_secs(60);
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
+/// After a comparison that has failed, the other volumes of its nodes get this long, or `verify_interval`, to start.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 const VOLUMES_PER_STEP: usize = 512;
 
 pub(crate) struct VerificationSchedule {
     next_step_at: Timestamp,
     last_visited_name: String,
     mismatched_volumes: BTreeSet<VolumeId>,
+    /// The volumes with a running or recent comparison.
+    retry_times: BTreeMap<VolumeId, Timestamp>,
     /// The volumes for which `Volume::awaits_verification` holds.
     waiting_volumes: BTreeSet<VolumeId>,
 }
@@ -41,6 +45,7 @@ impl VerificationSchedule {
             next_step_at: cluster.now + START_DELAY.min(cluster.config.verify_interval),
             last_visited_name: String::new(),
             mismatched_volumes: BTreeSet::new(),
+            retry_times: BTreeMap::new(),
             waiting_volumes: BTreeSet::new(),
         }
     }
@@ -86,6 +91,9 @@ impl VerificationSchedule {
             .flat_map(|volume| &volume.get_record().members)
             .map(|member| member.node)
             .collect();
+        let retry_time = cluster.now + MAX_RETRY_DELAY.min(interval);
+        self.retry_times.retain(|_, time| cluster.now < *time);
+        self.retry_times.extend(running.iter().map(|volume| (volume.get_record().id, retry_time)));
         let range = (Bound::Excluded(std::mem::take(&mut self.last_visited_name)), Bound::Unbounded);
         for (index, (name, id)) in cluster.index.volume_names.range(range).take(VOLUMES_PER_STEP).enumerate()
         {
@@ -97,7 +105,10 @@ impl VerificationSchedule {
                     && !busy_nodes.contains(&member.node)
                     && cluster.nodes[&member.node].is_healthy()
             });
-            if age >= interval && can_start && !self.waiting_volumes.contains(id) {
+            let is_due =
+                age >= interval && !self.waiting_volumes.contains(id) && !self.retry_times.contains_key(id);
+            if is_due && can_start && is_movable(cluster, &cluster.volumes[id]) {
+                self.retry_times.insert(*id, retry_time);
                 busy_nodes.extend(members.iter().map(|member| member.node));
                 due_volumes.push(*id);
             }

@@ -87,6 +87,7 @@ fn build_record(id: u64) -> VolumeRecord {
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
         history_epoch: Default::default(),
+        min_position: Default::default(),
         revision: Default::default(),
         is_shared: false,
         rate_limits: Default::default(),

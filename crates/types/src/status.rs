@@ -95,6 +95,10 @@ pub struct TargetStatus {
     pub members: Vec<MemberStatus>,
     /// From the handoff request, or the start of a failover, until the target served.
     pub activation_time: Option<Duration>,
+    /// A recent committed position of a single-replica volume, for `VolumeRecord::min_position`.
+    pub committed: Option<Position>,
+    /// It has given up its path, because its writes make no progress.
+    pub is_stalled: bool,
 }
 
 /// A node's view of one of its replicas.

@@ -80,6 +80,7 @@ impl VolumeRecord {
             rate_limits: Default::default(),
             deferrable_replica: None,
             history_epoch: Default::default(),
+            min_position: Default::default(),
             revision,
         }
     }

@@ -122,6 +122,8 @@ pub struct VolumeRecord {
     /// The epoch in which the current history began, after the latest decision that may have lost acknowledged
     /// writes. It is 0 for the first history.
     pub history_epoch: Epoch,
+    /// A position that the target of a single-replica volume has reported committed. A log that ends before it is old.
+    pub min_position: Position,
     /// The store's revision when this version of the record was committed.
     pub revision: StoreRevision,
 }

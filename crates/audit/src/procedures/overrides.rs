@@ -79,7 +79,7 @@ pub async fn check_volume_recovery(fixture: &Fixture, rng: &mut StdRng) -> Resul
     load.delete_volume(api, &devices).await
 }
 
-/// After an outage of everything, two nodes stay away. A volume with two replicas back needs no command.
+/// After an outage of everything, two nodes stay away. A volume waits for its own, and then needs no command.
 pub async fn check_partial_power_loss(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
     let nodes = cluster.shuffle_nodes(rng);
@@ -89,9 +89,10 @@ pub async fn check_partial_power_loss(fixture: &Fixture, rng: &mut StdRng) -> Re
     load.wait_for_progress(RECOVERY_TIMEOUT).await?;
     kill_daemons(cluster.list_daemons()).await?;
     start_daemons(cluster.list_control_plane().chain(returning_nodes.iter().copied()))?;
-    timeout(RECOVERY_TIMEOUT, devices[0].read_all_blocks())
-        .await
-        .context("two current replicas do not serve")?;
-    start_daemons(missing_nodes.iter().copied())?;
+    let mut read = std::pin::pin!(devices[0].read_all_blocks());
+    ensure!(timeout(Duration::from_secs(10), &mut read).await.is_err(), "two restarted replicas serve alone");
+    start_daemons([missing_nodes[1]])?;
+    timeout(RECOVERY_TIMEOUT, read).await.context("three current replicas do not serve")?;
+    start_daemons([missing_nodes[0]])?;
     load.delete_volume(api, &devices).await
 }

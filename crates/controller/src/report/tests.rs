@@ -50,6 +50,7 @@ fn build_volume(id: u64) -> Record {
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
         history_epoch: Epoch(0),
+        min_position: Default::default(),
         revision: StoreRevision(1),
     }))
 }

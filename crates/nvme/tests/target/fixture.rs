@@ -77,6 +77,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
         history_epoch: Default::default(),
+        min_position: Default::default(),
         revision: Default::default(),
         is_shared: false,
         rate_limits: Default::default(),

@@ -335,6 +335,7 @@ fn create_volume(
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
         history_epoch: Default::default(),
+        min_position: Default::default(),
         revision: cluster.record.revision,
         is_shared: spec.shared.unwrap_or(false),
         rate_limits: Default::default(),

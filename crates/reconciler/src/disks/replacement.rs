@@ -210,6 +210,7 @@ pub fn supersede_disks(
     successor: Option<&Hello>,
 ) {
     cluster.forget_run(id);
+    crate::min_positions::forget_min_positions(cluster, id);
     cluster.set_liveness(id, Liveness::Offline);
     let counter_floor = cluster.record.history.get_counter_floor();
     cluster.update_node(id, |record| {

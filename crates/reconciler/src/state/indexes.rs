@@ -233,7 +233,7 @@ impl ClusterState {
             || (self.is_target_running(volume)
                 // In a mass loss a node stays suspect for long, and its last report is outdated.
                 && self.nodes[&record.target_node].is_reachable()
-                && status.is_some_and(|status| status.phase == TargetPhase::Serving));
+                && status.is_some_and(|status| status.phase == TargetPhase::Serving && !status.is_stalled));
         let is_stalled = record
             .iter_required_members()
             .any(|member| volume.is_member_faulty(member) || self.nodes[&member.node].is_offline());

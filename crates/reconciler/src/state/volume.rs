@@ -76,6 +76,9 @@ pub(crate) struct VolumeObservation {
     pub unserved_since: Option<Timestamp>,
     /// A comparison that started during the pending change to one replica has left no block to repair.
     pub is_verified_for_one_replica: bool,
+    /// The highest `TargetStatus::committed`, and when it may next become `VolumeRecord::min_position`.
+    pub committed: voldrain_types::Position,
+    pub next_position_write_at: Timestamp,
 }
 
 impl VolumeObservation {

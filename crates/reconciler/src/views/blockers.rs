@@ -214,6 +214,19 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
         _ if !absent.is_empty() => {
             format!("needs the replica on {absent}; {}", describe_remedies(cluster, volume))
         }
+        Some(TargetPhase::Serving) if volume.get_epoch_status().is_some_and(|status| status.is_stalled) => {
+            let nodes = list_nodes(&|member| member.role.is_required());
+            format!("its writes make no progress; check whether the disks of {nodes} are full or hung")
+        }
+        Some(TargetPhase::Unverified)
+            if record.replica_count == 1 && !volume.is_incomplete(volume.get_target_member()) =>
+        {
+            format!(
+                "the replica on {target} lacks acknowledged writes, so its disk is an earlier copy; start the node on \
+                 its latest disk, or {}",
+                describe_last_resort(cluster, volume)
+            )
+        }
         Some(TargetPhase::Unverified)
             if record.iter_required_members().count() == 1
                 && !volume.is_incomplete(volume.get_target_member()) =>

@@ -70,8 +70,11 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
         });
         let (closed, failed): (Vec<&Member>, Vec<&Member>) =
             failed.into_iter().partition(|member| is_disk_closed(member));
+        let (silent, away): (Vec<&Member>, Vec<&Member>) =
+            away.into_iter().partition(|member| cluster.nodes[&member.node].is_reachable());
         let steps = [
             ("start", away),
+            ("repair the network or disk of", silent),
             ("mount the missing disk of", closed),
             ("repair the storage of and restart", failed),
         ]
@@ -84,22 +87,23 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
     let is_compared = |member: &&Member| member.role.is_required() || record.is_compared(member);
     let (required, others): (Vec<&Member>, Vec<&Member>) =
         record.members.iter().filter(can_return).partition(is_compared);
+    let intact: Vec<&Member> = record.iter_required_members().filter(is_intact).collect();
+    let has_trusted_member = intact
+        .iter()
+        .any(|member| volume.find_replica_status(member).is_some_and(|status| status.is_trusted()));
     let mut remedies = Vec::new();
-    match record.requires_full_comparison() {
+    match record.requires_full_comparison() || !has_trusted_member {
         true => remedies.extend((!required.is_empty()).then(|| describe_return(required.clone()))),
         false => remedies.extend(required.iter().map(|member| describe_return(vec![member]))),
     }
 
     // With every other required member intact, the absent one may be the one faulty disk.
-    let intact: Vec<&Member> = record.iter_required_members().filter(is_intact).collect();
-    let is_trusted =
-        |member: &&Member| volume.find_replica_status(member).is_some_and(|status| status.is_trusted());
     let declaration = match required[..] {
         [member]
             if (!cluster.nodes[&member.node].is_reachable() || is_disk_closed(member))
                 && !intact.is_empty()
                 && intact.len() + 1 == record.iter_required_members().count()
-                && !intact.iter().any(is_trusted) =>
+                && !has_trusted_member =>
         {
             let node = cluster.get_node_name(member.node);
             let command = match is_disk_closed(member) {

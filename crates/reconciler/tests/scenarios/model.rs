@@ -600,6 +600,8 @@ impl Model {
             || (record.iter_required_members().all(|member| get_health(member) == MemberHealth::Ready)
                 && record.iter_required_members().count() >= record.min_copies.into());
         TargetStatus {
+            committed: None,
+            is_stalled: false,
             volume: record.id,
             epoch: record.epoch,
             membership_version: record.membership_version,

@@ -191,6 +191,26 @@ fn uneven_fleet_is_repaired_with_the_fewest_moves_and_balanced_over_new_nodes() 
 }
 
 #[test]
+fn volume_whose_comparison_keeps_failing_does_not_stop_the_verification_of_others() {
+    let config = Config { verify_interval: Duration::from_secs(20), ..Config::default() };
+    let mut model = Model::with_config(3, 3, config);
+    model.create_volumes(vec![build_spec("first", &[0, 1, 2]), build_spec("second", &[1, 0, 2])]);
+    let mut streams = BTreeSet::new();
+    for _ in 0..4 {
+        model.wait_until("a comparison", |model| !model.verify_requests.is_empty());
+        let (stream, request_id) = model.verify_requests.pop().unwrap();
+        streams.insert(stream.0);
+        for node in 0..2 {
+            model.send_message(
+                node,
+                NodeMessage::VerifyFinished { request_id, result: Err("a scan failed".into()) },
+            );
+        }
+    }
+    assert_eq!(streams.len(), 2, "only the target of one volume was asked");
+}
+
+#[test]
 fn scheduled_verification_that_finds_a_mismatch_degrades_the_volume_across_elections() {
     let config = Config { verify_interval: Duration::from_secs(20), ..Config::default() };
     let mut model = Model::with_config(3, 3, config);

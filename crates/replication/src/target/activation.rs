@@ -4,9 +4,8 @@
 //! A trusted required member holds every acknowledged write, and once it is fenced no older epoch
 //! can acknowledge another. Its log is therefore a safe choice without hearing from anyone else.
 //!
-//! A restarted member may be old, but only one disk of a volume is faulty at a time. So it is compared with
-//! a second required member. A member whose storage has failed can still be that one, and a disk that is
-//! declared lost is the faulty one, like a disk that returns empty.
+//! Any restarted member may be old. So without a trusted one, all required members are compared. A member whose
+//! storage has failed still answers, and a disk that is declared lost counts like one that returns empty.
 
 use voldrain_storage::Operation;
 use voldrain_types::{Member, TargetPhase};
@@ -91,17 +90,15 @@ impl Target {
             return;
         }
         let answers = logs.iter().map(|(_, summary)| summary);
-        let usable_logs = answers.clone().filter(|summary| is_usable(summary));
-        // At most one disk is old or empty, so one of any two members has every acknowledged write.
-        // Only a single-replica volume trusts a restarted replica alone.
+        let mut usable_logs = answers.clone().filter(|summary| is_usable(summary));
+        // Only a single-replica volume trusts a restarted replica alone, if it has reached `min_position`.
         let is_conclusive = if have_all_answered {
             let is_comparable = candidate_count >= 2 || self.record.replica_count == 1;
-            usable_logs.clone().any(|summary| is_comparable || summary.is_trusted)
+            usable_logs.any(|summary| is_comparable || summary.is_trusted)
                 && !self.awaits_unreadable_log(&logs)
                 || !self.record.is_initialized()
         } else {
-            !self.record.requires_full_comparison()
-                && (usable_logs.clone().count() >= 2 || usable_logs.clone().any(|summary| summary.is_trusted))
+            !self.record.requires_full_comparison() && usable_logs.any(|summary| summary.is_trusted)
         };
         // An old disk can have the latest epoch in its tail, and lack an entry that another member has committed.
         let candidates =
@@ -111,6 +108,9 @@ impl Target {
         else {
             return;
         };
+        if self.record.replica_count == 1 && source.get_last_position() < self.record.min_position {
+            return;
+        }
         let log =
             Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
         self.adopt_log(env, log);

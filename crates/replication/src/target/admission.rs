@@ -172,6 +172,7 @@ impl Target {
         if stall_start.is_some_and(|start| env.context.get_age(start) > hold_limit) {
             if self.stage == Stage::Running(Admission::Open) {
                 self.stage = Stage::Running(Admission::Stalled);
+                self.has_status_change = true;
             }
             env.set_path_state(PathState::Inaccessible);
             self.fail_all_requests(env);

@@ -76,6 +76,8 @@ pub(crate) struct Target {
     /// When all members last stalled together, if that is recent.
     shared_stall_at: Option<Timestamp>,
     committed_at: Timestamp,
+    /// `TargetStatus::committed`, and when it last changed.
+    reported_position: Option<(Position, Timestamp)>,
     rate_limiter: RateLimiter,
     /// By `Direction`.
     flows: [Flow; 2],
@@ -108,6 +110,7 @@ impl Target {
 
             shared_stall_at: None,
             committed_at: context.now,
+            reported_position: None,
             rate_limiter: RateLimiter::default(),
             flows: Default::default(),
             has_status_change: true,
@@ -271,6 +274,7 @@ impl Target {
                 && !self.has_failed_member()
             {
                 self.stage = Stage::Running(Admission::Open);
+                self.has_status_change = true;
             }
             env.set_path_state(self.get_path_state());
             while let Some(request) = self.rate_limiter.take_ready_request(env.context.now) {
@@ -356,11 +360,28 @@ impl Target {
             is_initialized: self.record.is_initialized(),
             members: self.members.iter().map(get_status).collect(),
             activation_time: self.activation_time,
+            committed: self.reported_position.map(|(position, _)| position),
+            is_stalled: self.stage == Stage::Running(Admission::Stalled),
         };
         if self.reported_status.as_ref() != Some(&status) {
             self.reported_status = Some(status.clone());
             env.context.outputs.push_back(Output::TargetStatus(status));
         }
+    }
+
+    /// Reports the committed position of a single replica, at most once in `ReplicationConfig::commit_delay`. Returns
+    /// whether a report is pending.
+    fn update_reported_position(&mut self, env: &TargetEnv) -> bool {
+        let Some(committed) = self.get_committed().filter(|_| self.record.replica_count == 1) else {
+            return false;
+        };
+        let now = env.context.now;
+        match self.reported_position {
+            Some((position, _)) if position == committed => return false,
+            Some((_, reported_at)) if now < reported_at + env.context.config.commit_delay => return true,
+            _ => (self.reported_position, self.has_status_change) = (Some((committed, now)), true),
+        }
+        false
     }
 
     /// Returns the earliest deadline that is too urgent for the periodic tick.
@@ -396,6 +417,7 @@ impl Target {
         }
         let mut is_waiting = self.check_member_timeouts(env);
         is_waiting |= !self.unfenced_members.is_empty();
+        is_waiting |= self.update_reported_position(env);
         is_waiting |= self.probe_lagging_members(env);
         is_waiting |= self.check_request_timeouts(env);
         let committed = self.log.committed.sequence;

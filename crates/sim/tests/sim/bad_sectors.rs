@@ -201,3 +201,15 @@ fn block_that_is_corrupt_everywhere_does_not_prevent_lowering_to_one_replica() {
         write_blocks(world, 0..BLOCK_COUNT)
     });
 }
+
+#[test]
+fn volume_whose_only_disk_hangs_is_unavailable() {
+    check_three_nodes(&[0], |world| {
+        world.set_disk_hung(0, true);
+        check_stall(world, 0, Operation::Write)?;
+        let volume = world.get_volume(0).unwrap();
+        assert_eq!(volume.health, VolumeHealth::Unavailable);
+        assert!(volume.message.is_some_and(|message| message.contains("disks of node-0")));
+        Ok(())
+    });
+}

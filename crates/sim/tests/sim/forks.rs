@@ -7,7 +7,7 @@ use crate::histories::wait_for_orphan;
 use crate::script::*;
 
 /// Leaves node 2 without power, with committed writes that the other members have lost.
-fn fork_node_2(world: &mut World) -> Outcome {
+pub fn fork_node_2(world: &mut World) -> Outcome {
     world.allow_data_loss();
     (0..2).for_each(|node| world.copy_disk(node));
     (0..3).try_for_each(|_| write_blocks(world, 0..8))?;

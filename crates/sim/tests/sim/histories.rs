@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use voldrain_api::Role;
 use voldrain_replication::Safeguard;
 use voldrain_sim::Machine::Node;
 use voldrain_sim::RestoreKind::{Detected, InPlace};
 use voldrain_sim::World;
 
+use crate::forks::fork_node_2;
 use crate::script::*;
 
 fn list_orphans(world: &World) -> Vec<(String, u64)> {
@@ -36,10 +36,7 @@ fn roll_back_two_disks(world: &mut World) -> Outcome {
 }
 
 fn create_forked_orphan(world: &mut World) -> Outcome {
-    world.allow_data_loss();
-    roll_back_two_disks(world)?;
-    (0..2).for_each(|node| world.start_node(node));
-    wait_for_role(world, 2, Role::Stale)?;
+    fork_node_2(world)?;
     write_blocks(world, 8..BLOCK_COUNT)?;
     world.start_node(2);
     wait_for_orphan(world, 2)

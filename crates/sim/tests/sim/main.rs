@@ -7,6 +7,8 @@ mod forks;
 mod gray_failures;
 mod histories;
 mod host_clones;
+mod images;
+mod link_failures;
 mod low_redundancy;
 mod noisy_fleet;
 mod overload;

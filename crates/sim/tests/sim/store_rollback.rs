@@ -386,14 +386,19 @@ fn target_keeps_serving_while_its_record_waits_for_retired_members() {
 }
 
 #[test]
-fn volume_serves_after_a_power_loss_without_a_member_if_the_store_was_not_restored() {
+fn volume_serves_after_a_power_loss_with_only_its_members_if_the_store_was_not_restored() {
     check_script(|world| {
         cut_power(world, 0..6);
         world.kill_controller(0);
         world.start_controller(0);
         start_nodes(world, [1, 2]);
+        check_stall(world, 1, Operation::Read)?;
+        world.wait_for_volume(|volume| {
+            volume.message.as_ref().is_some_and(|message| message.contains("node-0"))
+        })?;
+        start_nodes(world, [0]);
         wait_until_ready(world)?;
-        read_block(world, 1)
+        read_block(world, 0)
     });
 }
 

@@ -79,6 +79,7 @@ impl ScriptedCluster {
             lifecycle: if epoch > Epoch(1) { Lifecycle::Active } else { Lifecycle::Creating },
             deferrable_replica: None,
             history_epoch: Default::default(),
+            min_position: Default::default(),
             revision: Default::default(),
             is_shared: false,
             rate_limits: Default::default(),

@@ -184,6 +184,8 @@ fn build_target_status(record: &VolumeRecord, is_new_epoch: bool) -> TargetStatu
                 .then(|| voldrain_types::DeltaCoverage::After(member.get_delta_start().unwrap_or_default())),
         });
     TargetStatus {
+        committed: None,
+        is_stalled: false,
         volume: record.id,
         epoch: record.epoch,
         membership_version: record.membership_version,

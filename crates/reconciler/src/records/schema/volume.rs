@@ -55,6 +55,7 @@ define_schema! {
         21 => rate_limits: RateLimits,
         30 => history_epoch: u64,
         40 => deferrable_replica: Option<u64>,
+        81 => min_position: Position,
         flatten lifecycle {
             15 => is_initialized: bool,
             16 => requires_full_comparison: bool,

@@ -57,8 +57,9 @@ async fn old_disk_that_starts_first_is_not_served() {
     fixture.control("start", "controller-0 node-0").await;
     fixture.host.check_stall().await;
     fixture.control("start", "node-1").await;
-    fixture.host.check_contents().await;
+    fixture.host.check_stall().await;
     fixture.control("start", "node-2").await;
+    fixture.host.check_contents().await;
     fixture.check_recovery().await;
 }
 

@@ -154,11 +154,17 @@ async fn check_frozen_members_serve_no_old_data(method: Method, store: &str) {
 async fn check_power_loss(store: &str) {
     let fixture = Fixture::new(&format!("--nodes 6 --store {store}")).await;
     let control_plane = [list_etcd_members(&fixture), vec![CONTROLLER.to_owned()]].concat().join(" ");
-    // The second time, one of the missing nodes is the volume's target.
+    // The second time, one of the missing nodes is the volume's target, which it waits for.
     for returning_nodes in ["node-0 node-1 node-2 node-3", "node-1 node-2"] {
         fixture.workspace.run_ok("move v --to node-0").await;
         fixture.control("kill", &format!("{control_plane} node-0 node-1 node-2 node-3 node-4 node-5")).await;
         spawn_daemons(&fixture, &format!("{control_plane} {returning_nodes}"));
+        if !returning_nodes.contains("node-0") {
+            fixture.host.check_stall().await;
+            let message = fixture.workspace.run_ok("describe volume v").await.stdout;
+            assert!(message.contains("node-0; "), "{message}");
+            spawn_daemons(&fixture, "node-0");
+        }
         fixture.host.check_contents().await;
         let events = fixture.workspace.run_ok("get events").await.stdout;
         assert!(!events.contains("store-"), "{events}");
