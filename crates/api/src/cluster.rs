@@ -188,6 +188,8 @@ pub enum Condition {
     VolumeServing { volume: String },
     /// The volume serves with its target on `node`.
     VolumeMoved { volume: String, node: String },
+    /// The volume does not exist, and no node can still serve a deleted one of that name. Completes a deletion.
+    VolumeDeleted { volume: String },
     /// The volume has no planned move: it has either moved, or its move was abandoned.
     MoveEnded { volume: String },
     /// No move of one of the volume's replicas, and no change of their number, is in progress.
@@ -201,7 +203,7 @@ pub enum Condition {
     NodesInSync { nodes: Vec<String> },
     /// Each node holds no replica.
     NodesEvacuated { nodes: Vec<String> },
-    /// Every node that can serve one of the host's volumes has its latest secrets. Completes a change of them.
+    /// Every node that can serve one of the host's present or former volumes has its latest secrets. Completes a change of them.
     HostSecretApplied { host_nqn: String },
     /// No planned move is queued or in flight. A move that was abandoned counts as finished too.
     #[serde(deserialize_with = "refuse_fields")]

@@ -180,6 +180,9 @@ pub struct ApplyResult {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Deletion {
     pub existed: bool,
+    /// The volume's nodes may still serve it, until the condition `volume-deleted` holds.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_fence_pending: bool,
 }
 
 /// `POST /v1/volumes/{name}/grow`.

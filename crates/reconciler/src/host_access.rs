@@ -8,7 +8,7 @@ use voldrain_types::control::{AcceptedSecrets, HostSecret};
 use voldrain_types::{HostId, HostStatus, NodeId};
 
 use crate::HostRecord;
-use crate::host_clones::CloneConflict;
+use crate::host_clones::{CloneConflict, is_clone_connecting};
 use crate::host_initiators::{
     HostInitiators, MAX_FENCED_INITIATOR_COUNT, Refusal, RefusalCause, record_declared_addresses,
 };
@@ -33,6 +33,12 @@ fn get_fingerprint(secret: &HostSecret) -> Option<u64> {
 }
 
 impl HostAccess {
+    pub fn new(cluster: &ClusterState) -> Self {
+        let hosts = cluster.hosts.values().filter(|host| !host.record.evicted_nodes.is_empty());
+        let conflicting_hosts = BTreeSet::from_iter(hosts.map(|host| host.record.id));
+        Self { conflicting_hosts, ..Self::default() }
+    }
+
     pub fn forget_host(&mut self, host: HostId) {
         self.statuses.remove(&host);
         self.initiators.forget_host(host);
@@ -57,11 +63,8 @@ impl HostAccess {
             return self.forget_host(host);
         }
         self.initiators.advance(cluster, host, self.statuses.entry(host).or_default());
-        let incumbent = cluster.hosts[&host].record.initiator.as_ref();
         let mut conflict = self.clone_conflicts.remove(&host).unwrap_or_default();
-        let is_ambiguous = incumbent.is_some_and(|incumbent| !incumbent.has_instance_id())
-            && conflict.apply_statuses(&self.statuses[&host], &cluster.publisher.list_path_nodes(host));
-        cluster.publish_initiator_ambiguity(host, is_ambiguous.then(|| conflict.evicted_nodes.clone()));
+        let is_ambiguous = conflict.advance(cluster, host, &self.statuses[&host]);
         self.clone_conflicts.extend(is_ambiguous.then_some((host, conflict)));
         if self.list_conflicting_addresses(cluster, host).is_empty() {
             self.conflicting_hosts.remove(&host);
@@ -88,6 +91,12 @@ impl HostAccess {
 
     fn iter_statuses(&self, host: HostId) -> impl Iterator<Item = &HostStatus> {
         self.statuses.get(&host).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Returns the nodes that clones of `host` still try to connect to.
+    pub fn list_contested_nodes(&self, host: HostId) -> Vec<NodeId> {
+        let statuses = self.statuses.get(&host).into_iter().flatten();
+        statuses.filter(|(_, status)| is_clone_connecting(status)).map(|(node, _)| *node).collect()
     }
 
     fn is_secret_used(&self, host: HostId, secret: &HostSecret) -> bool {
@@ -179,7 +188,7 @@ impl HostAccess {
             }
             None => {
                 "they also share a host ID and an address, so neither gets a new connection until one stops \
-                 and, without the agent, the other disconnects its refused paths"
+                 and, without the agent, the other disconnects its refused paths and you run `voldrain delete conflict`"
                     .to_owned()
             }
         };

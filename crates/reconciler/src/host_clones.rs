@@ -3,34 +3,69 @@
 //! Nothing in NVMe tells whether two associations belong to one of them. A clone tries every path, so it is noticed
 //! soon after its first association. The older associations are therefore the incumbent's, and the new ones are
 //! evicted. If all are new, one stays. See journal/one-writer.md.
+//!
+//! An eviction is committed before any node hears of it, so no restart ends it. Nor does a clone's silence, unless an
+//! agent takes every path before a frozen clone can return to one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use voldrain_types::{ContestedPath, HostStatus, NodeId};
+use voldrain_types::{ContestedPath, HostId, HostStatus, NodeId};
+
+use crate::HostRecord;
+use crate::state::{ClusterState, Priority};
 
 #[derive(Default)]
 pub(crate) struct CloneConflict {
-    pub evicted_nodes: BTreeSet<NodeId>,
     /// An agent tries every path without end, so the nodes report a conflict as long as two machines run.
     has_agent: bool,
 }
 
 impl CloneConflict {
-    /// Chooses the paths to evict. Returns whether several machines may still be running.
-    pub fn apply_statuses(&mut self, statuses: &BTreeMap<NodeId, HostStatus>, path_nodes: &[NodeId]) -> bool {
-        let iter_nodes = |path| {
-            let reports = statuses.iter().filter(move |(_, status)| status.contested_path == Some(path));
-            reports.map(|(node, _)| *node).filter(|node| path_nodes.contains(node))
-        };
-        self.evicted_nodes.retain(|node| path_nodes.contains(node));
-        self.evicted_nodes.extend(iter_nodes(ContestedPath::Evicted));
-        let kept_count = usize::from(iter_nodes(ContestedPath::Established).next().is_none());
-        let new_nodes = iter_nodes(ContestedPath::New).filter(|node| !self.evicted_nodes.contains(node));
-        self.evicted_nodes.extend(Vec::from_iter(new_nodes.skip(kept_count)));
+    /// Records and publishes the paths to evict. Returns whether several machines may still be running.
+    pub fn advance(
+        &mut self,
+        cluster: &mut ClusterState,
+        host: HostId,
+        statuses: &BTreeMap<NodeId, HostStatus>,
+    ) -> bool {
+        let record = &cluster.hosts[&host].record;
+        let mut evicted_nodes = choose_evicted_nodes(cluster, record, statuses);
         self.has_agent |= statuses.values().any(|status| status.declared_initiator.is_some());
-        // nvme-cli does not repeat a refused Connect, but the kernel reconnects an evicted path.
-        let is_retrying = !self.evicted_nodes.is_subset(&iter_nodes(ContestedPath::Abandoned).collect());
-        statuses.values().any(|status| !status.conflicting_addresses.is_empty())
-            || (is_retrying && !self.has_agent)
+        let is_ambiguous = record.initiator.as_ref().is_some_and(|incumbent| !incumbent.has_instance_id())
+            && (statuses.values().any(|status| !status.conflicting_addresses.is_empty())
+                || (!evicted_nodes.is_empty() && !self.has_agent));
+        evicted_nodes.retain(|_| is_ambiguous);
+        if evicted_nodes != record.evicted_nodes {
+            cluster.update_host(host, Priority::Urgent, |record| record.evicted_nodes = evicted_nodes);
+        }
+        cluster.publish_initiator_ambiguity(host, is_ambiguous);
+        is_ambiguous
     }
+}
+
+fn choose_evicted_nodes(
+    cluster: &ClusterState,
+    record: &HostRecord,
+    statuses: &BTreeMap<NodeId, HostStatus>,
+) -> BTreeSet<NodeId> {
+    let path_nodes = cluster.publisher.list_path_nodes(record.id);
+    let iter_nodes = |path| {
+        let reports = statuses.iter().filter(move |(_, status)| status.contested_path == Some(path));
+        reports.map(|(node, _)| *node).filter(|node| path_nodes.contains(node))
+    };
+    let mut evicted_nodes = record.evicted_nodes.clone();
+    // A leader of release 0.3.0 recorded no eviction. A report from before a takeover is about the former initiator.
+    let is_current = |node: &NodeId| {
+        cluster.nodes.get(node).is_some_and(|node| node.observed.applied_revision >= record.revision)
+    };
+    evicted_nodes.extend(iter_nodes(ContestedPath::Evicted).filter(is_current));
+    let kept_count = usize::from(iter_nodes(ContestedPath::Established).next().is_none());
+    let new_nodes = iter_nodes(ContestedPath::New).filter(|node| !evicted_nodes.contains(node));
+    evicted_nodes.extend(Vec::from_iter(new_nodes.skip(kept_count)));
+    evicted_nodes
+}
+
+/// Whether a node has refused one of the clones within `CONFLICT_LIFETIME`.
+pub(crate) fn is_clone_connecting(status: &HostStatus) -> bool {
+    !status.conflicting_addresses.is_empty() || status.contested_path == Some(ContestedPath::Evicted)
 }

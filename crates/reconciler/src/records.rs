@@ -1,5 +1,6 @@
 //! The records of the control store and their encoding: a format version byte, then Protocol Buffers.
 
+mod fences;
 mod format;
 mod history;
 mod rollout;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+pub use self::fences::{DeletionFence, DetachedHosts};
 pub use self::format::LoadError;
 pub use self::history::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
 pub use self::rollout::{HealthBaseline, RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
@@ -149,6 +151,8 @@ pub struct HostRecord {
     pub initiator: Option<voldrain_types::Initiator>,
     /// The instance identifiers of its predecessors, which are never admitted again. Of process identifiers, only the latest.
     pub fenced_initiators: Vec<Uuid>,
+    /// The nodes that give `initiator` no association, because it may be one of several clones.
+    pub evicted_nodes: BTreeSet<NodeId>,
     /// The version of all fields but the secret and `last_nsid`.
     pub revision: StoreRevision,
 }
@@ -166,6 +170,7 @@ impl HostRecord {
             last_nsid: 0,
             initiator: None,
             fenced_initiators: Vec::new(),
+            evicted_nodes: BTreeSet::new(),
             revision: StoreRevision::default(),
         }
     }
@@ -207,6 +212,8 @@ pub struct StoredVolume {
     pub needs_all_nodes: bool,
     /// The revision of the record from which a recovery continued it, until a command relies on its existence.
     pub presumed_revision: Option<StoreRevision>,
+    /// The hosts whose detach its target may not have applied.
+    pub detached_hosts: DetachedHosts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -237,6 +244,7 @@ impl StoredVolume {
             unfinished_replicas: Vec::new(),
             needs_all_nodes: false,
             presumed_revision: None,
+            detached_hosts: DetachedHosts::default(),
         }
     }
 
@@ -306,6 +314,7 @@ impl StoredVolume {
 pub struct DeletionRecord {
     pub volume: VolumeId,
     pub replicas: BTreeMap<ReplicaId, NodeId>,
+    pub pending_fence: Option<DeletionFence>,
 }
 
 /// What a tombstone stands for. Identifiers are never reused.

@@ -98,13 +98,18 @@ pub fn find_host(cluster: &ClusterState, nqn: &str) -> Result<HostId, ApiError> 
     id.ok_or_else(|| ApiError::new(ErrorKind::NotFound, format!("host {} not found", quote_text(nqn))))
 }
 
+pub fn is_volume_reference(reference: &str, name: &str, uuid: uuid::Uuid) -> bool {
+    match reference.split_once('=') {
+        None => reference == name,
+        Some((other_name, other_uuid)) => other_name == name && other_uuid.parse() == Ok(uuid),
+    }
+}
+
 /// `name` may be `NAME=UUID`, which matches no other volume of that name.
 pub fn find_volume(cluster: &ClusterState, name: &str) -> Result<VolumeId, ApiError> {
-    let id = match name.split_once('=') {
-        None => cluster.index.volume_names.get(name).copied(),
-        Some((name, uuid)) => (cluster.index.volume_names.get(name).copied())
-            .filter(|id| uuid.parse() == Ok(cluster.volumes[id].get_record().uuid)),
-    };
+    let plain_name = name.split_once('=').map_or(name, |(plain_name, _)| plain_name);
+    let id = (cluster.index.volume_names.get(plain_name).copied())
+        .filter(|id| is_volume_reference(name, plain_name, cluster.volumes[id].get_record().uuid));
     id.ok_or_else(|| ApiError::new(ErrorKind::NotFound, format!("volume {} not found", quote_text(name))))
 }
 

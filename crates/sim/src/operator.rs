@@ -224,6 +224,12 @@ impl World {
         self.run_command(|world| world.submit_command(command.clone())).map(drop)
     }
 
+    /// Tells the controller that only one clone of host `index` can still run.
+    pub fn delete_host_conflict(&mut self, index: usize) -> Result<(), Failure> {
+        let command = Command::DeleteHostConflict { host_nqn: crate::host::get_host_nqn(index) };
+        self.run_command(|world| world.submit_command(command.clone())).map(drop)
+    }
+
     fn submit_label_command(
         &mut self,
         nodes: &[usize],

@@ -1,9 +1,9 @@
-//! `delete`: volumes, hosts, orphans and nodes.
+//! `delete`: volumes, hosts, their conflicts, orphans and nodes.
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use voldrain_api::{
-    Client, DeleteHostQuery, DeleteOrphanQuery, DeleteVolumeQuery, ErrorKind, Host, HostQuery,
+    Client, Condition, DeleteHostQuery, DeleteOrphanQuery, DeleteVolumeQuery, ErrorKind, Host, HostQuery,
     RemoveNodeQuery,
 };
 
@@ -21,6 +21,8 @@ pub enum DeleteCommand {
         /// Also delete a volume that is attached. Its hosts get I/O errors
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
     },
     /// Delete the record of a host that has no volume. Its next attach gets a new subsystem NQN
     #[command(after_help = "Examples:\n  voldrain delete host NQN\n  voldrain delete host --unused")]
@@ -34,6 +36,8 @@ pub enum DeleteCommand {
         #[arg(long, conflicts_with_all = ["nqn", "force"])]
         unused: bool,
     },
+    /// Let a host connect again after a conflict of identical clones. Only one of them may still be able to run
+    Conflict { nqn: String },
     /// Delete a replica that no volume record names, and free its space
     #[command(after_help = "Example:\n  voldrain get orphans\n  voldrain delete orphan node-3:17")]
     Orphan {
@@ -70,13 +74,20 @@ impl DeleteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
         let (kind, deletion, name) = match self {
-            Self::Volume { name, force } => {
-                ("volume", client.delete_volume(&name, &DeleteVolumeQuery { force }).await?, name)
+            Self::Volume { name, force, wait } => {
+                let mut deletion = client.delete_volume(&name, &DeleteVolumeQuery { force }).await?;
+                if deletion.is_fence_pending {
+                    let condition = Condition::VolumeDeleted { volume: name.clone() };
+                    wait.wait_until(&client, condition, "the volume's nodes to stop serving it").await?;
+                    deletion.is_fence_pending = wait.no_wait;
+                }
+                ("volume", deletion, name)
             }
             Self::Host { nqn: Some(nqn), force, .. } => {
                 ("host", client.delete_host(&nqn, &DeleteHostQuery { force }).await?, nqn)
             }
             Self::Host { nqn: None, .. } => return delete_unused_hosts(context, &client).await,
+            Self::Conflict { nqn } => ("conflict", client.delete_host_conflict(&nqn).await?, nqn),
             Self::Orphan { name, force } => {
                 ("orphan", client.delete_orphan(&name, &DeleteOrphanQuery { force }).await?, name)
             }

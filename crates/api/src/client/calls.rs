@@ -192,6 +192,10 @@ impl Client {
         self.call_route(Method::DELETE, &["hosts", host_nqn], |request| request.query(query)).await
     }
 
+    pub async fn delete_host_conflict(&self, host_nqn: &str) -> Result<Deletion> {
+        self.call_route(Method::DELETE, &["hosts", host_nqn, "conflict"], |request| request).await
+    }
+
     pub async fn cordon(&self, request: &LabelRequest) -> Result<Vec<Node>> {
         self.post_json(&["cordon"], request).await
     }

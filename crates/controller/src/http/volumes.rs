@@ -24,6 +24,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
         .routes(routes!(recover_volume))
         .routes(routes!(list_hosts))
         .routes(routes!(delete_host))
+        .routes(routes!(delete_host_conflict))
         .routes(routes!(set_host_secret))
 }
 
@@ -164,6 +165,13 @@ async fn delete_host(
     Parameters(query): Parameters<DeleteHostQuery>,
 ) -> HttpResult<Deletion> {
     respond_to_command!(access, Command::DeleteHost { host_nqn, force: query.force }, Deleted)
+}
+
+/// Let a host connect to the nodes that evicted one of its clones
+#[utoipa::path(delete, path = "/v1/hosts/{nqn}/conflict", tag = "hosts", params(("nqn" = String, Path)),
+    responses((status = OK, body = Deletion)))]
+async fn delete_host_conflict(access: LeaderAccess, Name(host_nqn): Name) -> HttpResult<Deletion> {
+    respond_to_command!(access, Command::DeleteHostConflict { host_nqn }, Deleted)
 }
 
 /// Set or remove a host's DH-HMAC-CHAP secret

@@ -116,6 +116,8 @@ impl Initiators {
         self.expects_reconnect &= old.admission != HostAdmission::Nobody;
         if new.is_path_evicted && !old.is_path_evicted {
             self.eviction_deadline = Some(now + CONFLICT_LIFETIME);
+        } else if !new.is_path_evicted && new.admission != old.admission {
+            self.eviction_deadline = None;
         }
     }
 

@@ -10,7 +10,7 @@ use voldrain_types::HostId;
 use super::{Accepted, PendingReply, Reply, accept_deletion};
 use crate::host_access::HostAccess;
 use crate::state::{ClusterState, Priority, generate_uuid};
-use crate::validation::{HOST_DELETION_HINT, reject_argument, validate_host_nqn};
+use crate::validation::{HOST_DELETION_HINT, find_host, reject_argument, validate_host_nqn};
 use crate::{HostRecord, RecordKey};
 
 pub fn check_host_count(cluster: &ClusterState, new_count: usize) -> Result<(), ApiError> {
@@ -83,6 +83,39 @@ pub fn delete_host(
         host_access.forget_host(id);
     }
     Ok(accept_deletion(cluster, id.is_some()))
+}
+
+/// Ends the evictions of a host, on the operator's word that only one of its clones can still run.
+pub fn delete_host_conflict(
+    cluster: &mut ClusterState,
+    host_access: &HostAccess,
+    actor: &str,
+    nqn: &str,
+) -> Result<Accepted, ApiError> {
+    let id = find_host(cluster, nqn)?;
+    let nodes = host_access.list_contested_nodes(id);
+    if !nodes.is_empty() {
+        let message = format!(
+            "a machine with the NQN {nqn} was refused by {} in the last {} s; stop the clone, run `nvme disconnect` for each \
+             path of the other machine that is reconnecting, and try again after that time",
+            cluster.join_node_names(nodes.into_iter()),
+            voldrain_nvme::server::CONFLICT_LIFETIME.as_secs()
+        );
+        return Err(ApiError::new(ErrorKind::Unsafe, message));
+    }
+    let existed = !cluster.hosts[&id].record.evicted_nodes.is_empty();
+    if existed {
+        cluster.update_host(id, Priority::Command, |record| record.evicted_nodes.clear());
+        cluster.log_event(
+            "host-conflict",
+            Some(actor),
+            None,
+            None,
+            format!("{nqn} may connect to every node again"),
+        );
+    }
+    let reply = Reply::Deleted(api::Deletion { existed, ..Default::default() });
+    Ok(Accepted { reply: PendingReply::Fixed(reply), keys: vec![RecordKey::Host(id)] })
 }
 
 fn check_host_deletable(cluster: &ClusterState, id: HostId, force: bool) -> Result<(), ApiError> {

@@ -16,7 +16,7 @@ use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
 
 use self::apply::apply_volumes;
-use self::hosts::{delete_host, set_host_secret};
+use self::hosts::{delete_host, delete_host_conflict, set_host_secret};
 use self::nodes::{cordon_nodes, delete_node, delete_orphan, drain_nodes, evacuate_nodes, uncordon_nodes};
 use self::recover::{check_records_confirmed, recover_store, recover_volume};
 use self::volumes::{attach_volume, delete_volume, detach_volume, grow_volume, move_volume, set_volume};
@@ -76,6 +76,9 @@ pub enum Command {
     DeleteHost {
         host_nqn: String,
         force: bool,
+    },
+    DeleteHostConflict {
+        host_nqn: String,
     },
     Cordon(api::LabelRequest),
     Uncordon(api::LabelRequest),
@@ -179,7 +182,7 @@ impl Accepted {
 fn accept_deletion(cluster: &ClusterState, existed: bool) -> Accepted {
     Accepted {
         keys: cluster.list_queued_removals(),
-        ..Accepted::with_reply(Reply::Deleted(api::Deletion { existed }))
+        ..Accepted::with_reply(Reply::Deleted(api::Deletion { existed, ..Default::default() }))
     }
 }
 
@@ -277,6 +280,9 @@ impl Reconciler {
             Command::SetHostSecret(request) => set_host_secret(cluster, &self.host_access, actor, request),
             Command::DeleteHost { host_nqn, force } => {
                 delete_host(cluster, &mut self.host_access, actor, &host_nqn, force)
+            }
+            Command::DeleteHostConflict { host_nqn } => {
+                delete_host_conflict(cluster, &self.host_access, actor, &host_nqn)
             }
             Command::Cordon(request) => cordon_nodes(cluster, actor, &request),
             Command::Uncordon(request) => uncordon_nodes(cluster, actor, &request),

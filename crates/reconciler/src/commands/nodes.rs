@@ -207,6 +207,9 @@ pub fn delete_orphan(
     let reported = cluster.nodes[&node].observed.unassigned_replicas.get(&replica);
     Ok(Accepted {
         keys: Vec::from_iter(reported.map(|orphan| RecordKey::Deletion(orphan.volume))),
-        reply: PendingReply::Fixed(Reply::Deleted(api::Deletion { existed: orphan.is_some() })),
+        reply: PendingReply::Fixed(Reply::Deleted(api::Deletion {
+            existed: orphan.is_some(),
+            ..Default::default()
+        })),
     })
 }

@@ -5,7 +5,7 @@ use voldrain_types::{Role, VolumeId};
 
 use super::apply::apply_volumes;
 use super::writers::{fence_detached_hosts, list_attached_nqns};
-use super::{Accepted, accept_deletion, accept_volume};
+use super::{Accepted, PendingReply, Reply, accept_deletion, accept_volume};
 use crate::moves::destinations::{can_host_target, is_movable};
 use crate::moves::start_move;
 use crate::state::{ClusterState, Move, MoveReason, Priority};
@@ -29,9 +29,12 @@ pub fn delete_volume(
         let message =
             if hosts.is_empty() { "deleted".into() } else { format!("deleted while attached to {hosts}") };
         cluster.log_event("delete", Some(actor), None, Some(id), message);
+        cluster.start_deletion_fence(id);
         cluster.remove_volume(id);
     }
-    Ok(accept_deletion(cluster, id.is_some()))
+    let is_fence_pending = cluster.iter_deletion_fences().any(|(fence, _)| fence.has_reference(name));
+    let reply = Reply::Deleted(api::Deletion { existed: id.is_some(), is_fence_pending });
+    Ok(Accepted { reply: PendingReply::Fixed(reply), ..accept_deletion(cluster, id.is_some()) })
 }
 
 /// Applies `change` to a specification that the volume satisfies.
@@ -125,6 +128,7 @@ pub fn detach_volume(
     // have seen. Any other was fenced then, and may be in use by its next host.
     let needs_fence = if record.is_shared { request.force } else { is_attached };
     if is_attached {
+        cluster.record_detached_host(id, &request.host_nqn);
         cluster.update_volume(id, Priority::Command, |record| {
             record.attachments.retain(|attachment| Some(attachment.host) != host)
         });

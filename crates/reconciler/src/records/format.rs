@@ -36,7 +36,7 @@ impl Record {
             Self::Node(node) => {
                 node.feature_level >= PROTECTED_FEATURE_LEVEL && !node.disks.additional.is_empty()
             }
-            Self::Host(_) => false,
+            Self::Host(host) => !host.evicted_nodes.is_empty(),
             Self::Volume(volume) => !volume.record.lifecycle.get_abandoned_members().is_empty(),
             Self::Rollout(_) => false,
             Self::Deletion(_) | Self::Tombstone(_) => false,

@@ -20,6 +20,7 @@ impl ClusterState {
         let removed_nodes =
             Vec::from_iter(record.replicas.values().copied().filter(|id| !self.nodes.contains_key(id)));
         self.deletion_orders.insert(record.volume, record.replicas);
+        self.deletion_fences.extend(record.pending_fence.map(|fence| (record.volume, fence)));
         self.remove_deletion_orders(record.volume, |_, node| removed_nodes.contains(&node));
     }
 
@@ -34,6 +35,7 @@ impl ClusterState {
         }
         if orders.is_empty() {
             self.deletion_orders.remove(&volume);
+            self.deletion_fences.remove(&volume);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Records what nodes report and what the components conclude, and marks the affected volumes dirty.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use voldrain_api::NodeState;
@@ -158,6 +158,7 @@ impl ClusterState {
         self.observe_node(id).unassigned_replicas.extend(unassigned);
         for &DeletionOrder { volume, replica } in &report.deleted_replicas {
             self.observe_node(id).unassigned_replicas.remove(&replica);
+            self.complete_deletion_fence(volume, replica);
             self.remove_deletion_orders(volume, |other, node| (other, node) == (replica, id));
         }
         for &(host, is_connected) in &report.host_connections {
@@ -320,8 +321,8 @@ impl ClusterState {
         self.publisher.0.set_host_probe(host, probe);
     }
 
-    pub fn publish_initiator_ambiguity(&mut self, host: HostId, evicted_nodes: Option<BTreeSet<NodeId>>) {
-        self.publisher.0.set_initiator_ambiguous(host, evicted_nodes);
+    pub fn publish_initiator_ambiguity(&mut self, host: HostId, is_ambiguous: bool) {
+        self.publisher.0.set_initiator_ambiguous(host, is_ambiguous);
     }
 
     pub fn flush_updates(&mut self, outputs: &mut VecDeque<Output>) {

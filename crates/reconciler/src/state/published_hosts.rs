@@ -1,6 +1,5 @@
 //! The committed hosts with their paths, and the entry that the nodes of those paths receive.
 
-use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use rustc_hash::FxHashMap;
@@ -20,8 +19,8 @@ pub(crate) struct HostProbe {
 #[derive(Default)]
 pub(super) struct PublishedHost {
     pub probe: Option<HostProbe>,
-    /// `None` unless the initiator is ambiguous.
-    pub evicted_nodes: Option<BTreeSet<NodeId>>,
+    /// The initiator is also ambiguous while the record has evicted nodes.
+    pub is_initiator_ambiguous: bool,
     pub record: Option<HostRecord>,
     /// The revision of the update with its latest secrets. `None` until that update is built.
     pub secret_revision: Option<StoreRevision>,
@@ -36,7 +35,7 @@ pub(super) struct PublishedHost {
 impl PublishedHost {
     pub fn get_entry(&self, node: NodeId) -> Option<SharedEntry<HostEntry>> {
         let record = self.record.as_ref()?;
-        Some(match self.evicted_nodes.as_ref().is_some_and(|nodes| nodes.contains(&node)) {
+        Some(match record.evicted_nodes.contains(&node) {
             true => HostEntry { is_path_evicted: true, ..self.build_entry(record) }.into(),
             false => self.entry.get_or_init(|| self.build_entry(record).into()).clone(),
         })
@@ -54,7 +53,7 @@ impl PublishedHost {
                 .filter(|_| self.probe.is_none_or(|probe| !probe.is_fence))
                 .map_or(HostAdmission::Nobody, HostAdmission::Only),
             probe_number: self.probe.map(|probe| probe.number),
-            is_initiator_ambiguous: self.evicted_nodes.is_some(),
+            is_initiator_ambiguous: self.is_initiator_ambiguous || !record.evicted_nodes.is_empty(),
             is_path_evicted: false,
         }
     }

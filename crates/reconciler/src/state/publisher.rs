@@ -122,7 +122,8 @@ impl Publisher {
                     published.probe = None;
                 }
                 if previous.as_ref().is_some_and(|previous| {
-                    (&previous.initiator, previous.revision) != (&host.initiator, host.revision)
+                    (&previous.initiator, &previous.evicted_nodes, previous.revision)
+                        != (&host.initiator, &host.evicted_nodes, host.revision)
                 }) {
                     self.changed_hosts.insert(host.id);
                 }
@@ -211,9 +212,9 @@ impl Publisher {
     }
 
     /// Needs no commit, because it grants nothing.
-    pub fn set_initiator_ambiguous(&mut self, id: HostId, evicted_nodes: Option<BTreeSet<NodeId>>) {
-        if self.hosts.get(&id).is_some_and(|host| host.evicted_nodes != evicted_nodes) {
-            self.hosts.get_or_insert(id).evicted_nodes = evicted_nodes;
+    pub fn set_initiator_ambiguous(&mut self, id: HostId, is_ambiguous: bool) {
+        if self.hosts.get(&id).is_some_and(|host| host.is_initiator_ambiguous != is_ambiguous) {
+            self.hosts.get_or_insert(id).is_initiator_ambiguous = is_ambiguous;
             self.changed_hosts.insert(id);
         }
     }

@@ -360,6 +360,7 @@ impl ClusterState {
             RecordKey::Deletion(id) => Record::Deletion(DeletionRecord {
                 volume: id,
                 replicas: self.deletion_orders.get(&id)?.clone(),
+                pending_fence: self.deletion_fences.get(&id).cloned(),
             }),
             RecordKey::Rollout(id) => Record::Rollout(self.rollouts.get(&id)?.clone()),
             RecordKey::Tombstone(id) => Record::Tombstone(*self.tombstones.records.get(&id)?),

@@ -8,7 +8,7 @@ use super::{is_volume_ready, is_volume_serving};
 use crate::drain::blockers::BlockerCause;
 use crate::state::{ClusterState, MoveState, Node, Volume};
 use crate::validation::{find_node, find_nodes, find_volume};
-use crate::{Reconciler, RecordKey};
+use crate::{DeletionFence, Reconciler, RecordKey};
 
 const MAX_BLOCKER_SAMPLE: usize = 10;
 
@@ -94,8 +94,22 @@ impl Reconciler {
                 }
             }
             Condition::HostSecretApplied { host_nqn } => {
-                let waiting = list_volumes_with_outdated_secrets(cluster, host_nqn);
-                build_result(waiting.len() as u64, waiting.iter().map(|volume| explain_wait(cluster, volume)))
+                let mut waiting = list_volumes_with_outdated_secrets(cluster, host_nqn);
+                let volumes = cluster.volumes.values().map(|volume| &**volume);
+                waiting.extend(volumes.filter(|volume| cluster.may_serve_detached_host(volume, host_nqn)));
+                let deleted = explain_deletion_fences(cluster, |fence| fence.hosts.may_contain(host_nqn));
+                let remaining_count = (waiting.len() + deleted.len()) as u64;
+                build_result(
+                    remaining_count,
+                    waiting.iter().map(|volume| explain_wait(cluster, volume)).chain(deleted),
+                )
+            }
+            Condition::VolumeDeleted { volume } => {
+                let existing =
+                    find_volume(cluster, volume).map(|id| explain_wait(cluster, &cluster.volumes[&id]));
+                let mut blockers = explain_deletion_fences(cluster, |fence| fence.has_reference(volume));
+                blockers.extend(existing);
+                build_result(blockers.len() as u64, blockers.into_iter())
             }
             Condition::MovesFinished => {
                 let volumes =
@@ -147,6 +161,22 @@ fn list_volumes_with_outdated_secrets<'a>(cluster: &'a ClusterState, host_nqn: &
         })
     };
     cluster.hosts[&host].namespaces.values().map(|id| &*cluster.volumes[id]).filter(is_outdated).collect()
+}
+
+fn explain_deletion_fences(
+    cluster: &ClusterState,
+    is_awaited: impl Fn(&DeletionFence) -> bool,
+) -> Vec<Blocker> {
+    let fences = cluster.iter_deletion_fences().filter(|(fence, _)| is_awaited(fence));
+    Vec::from_iter(fences.map(|(fence, nodes)| Blocker {
+        volume: fence.name.clone(),
+        reason: "deletion-unconfirmed".to_owned(),
+        message: format!(
+            "its deletion has not reached {}, where it may still be served; reconnect those nodes, or run \
+             `voldrain delete node NODE --force` for each that has stopped for good",
+            cluster.join_node_names(nodes)
+        ),
+    }))
 }
 
 fn explain_unhealthy<'a>(

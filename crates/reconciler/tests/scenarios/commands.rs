@@ -110,7 +110,7 @@ fn deleted_volume_leaves_no_replica_on_a_node_that_was_away() {
     model.kill_node(2);
     for expected in [true, false] {
         let reply = model.execute(Command::DeleteVolume { volume: "volume".into(), force: true });
-        assert!(matches!(reply, Ok(Reply::Deleted(api::Deletion { existed })) if existed == expected));
+        assert!(matches!(reply, Ok(Reply::Deleted(api::Deletion { existed, .. })) if existed == expected));
     }
     model.start_node(2);
     model

@@ -63,7 +63,7 @@ fn host_with_a_secret_is_deleted_only_by_force() {
     assert!(list_hosts(&model)[0].has_secret);
     for expected in [true, false] {
         let reply = model.execute(build_deletion(0, true));
-        assert!(matches!(reply, Ok(Reply::Deleted(api::Deletion { existed })) if existed == expected));
+        assert!(matches!(reply, Ok(Reply::Deleted(api::Deletion { existed, .. })) if existed == expected));
     }
     model.restart_controller();
     assert_eq!(list_hosts(&model), []);

@@ -14,6 +14,7 @@ mod hung_disks;
 mod model;
 mod older_releases;
 mod operator;
+mod pending_fences;
 mod placement;
 mod planning;
 mod random_commands;

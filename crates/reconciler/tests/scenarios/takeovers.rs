@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use uuid::Uuid;
-use voldrain_reconciler::{HostRecord, Record, RecordKey};
+use voldrain_api::ErrorKind;
+use voldrain_reconciler::{Command, HostRecord, Record, RecordKey};
 use voldrain_types::control::{NodeMessage, Report};
-use voldrain_types::{HostId, HostProbeResult, HostStatus, Initiator, create_instance_id, create_process_id};
+use voldrain_types::{
+    ContestedPath, HostId, HostProbeResult, HostStatus, Initiator, create_instance_id, create_process_id,
+};
 
 use crate::model::Model;
+use crate::operator::get_host_nqn;
 
 const HOST: HostId = HostId(1);
 
@@ -120,4 +124,71 @@ fn incumbent_is_not_fenced_before_some_node_has_probed_it() {
     assert!(!try_takeover(&mut model, 1, newcomer, false), "the incumbent is fenced without a probe");
     set_stalled_connections(&mut model, 0, None);
     assert!(try_takeover(&mut model, 1, newcomer, false));
+}
+
+/// Returns a cluster in which identical clones have one new path each, of which that to node 1 is evicted.
+fn create_evicted_clone() -> Model {
+    let mut model = create_owned_host(3, Uuid::from_u128(7));
+    let status = HostStatus { contested_path: Some(ContestedPath::New), ..Default::default() };
+    report_status(
+        &mut model,
+        0,
+        HostStatus { conflicting_addresses: vec!["192.0.2.1".into()], ..status.clone() },
+    );
+    report_status(&mut model, 1, status);
+    model.wait_until("the eviction", |model| is_path_evicted(model, 1));
+    model
+}
+
+fn is_path_evicted(model: &Model, node_index: usize) -> bool {
+    model.nodes[node_index].inventory.hosts[&HOST].is_path_evicted
+}
+
+#[test]
+fn eviction_of_a_clone_outlasts_the_leader_and_the_evicting_node() {
+    let mut model = create_evicted_clone();
+    model.kill_node(1);
+    model.restart_controller();
+    model.start_node(1);
+    model.wait_until("the node's snapshot", |model| model.nodes[1].inventory.hosts.contains_key(&HOST));
+    for _ in 0..1000 {
+        assert!(is_path_evicted(&model, 1), "the evicted clone can connect");
+        assert!(model.nodes[2].inventory.hosts[&HOST].is_initiator_ambiguous);
+        model.step();
+    }
+    assert!(model.core.get_summary().warnings.iter().any(|warning| warning.contains("several machines")));
+}
+
+fn report_path(model: &mut Model, node_index: usize, path: ContestedPath) {
+    report_status(model, node_index, HostStatus { contested_path: Some(path), ..Default::default() });
+}
+
+#[test]
+fn eviction_outlasts_the_silence_of_a_clone_until_the_operator_ends_it() {
+    let command = Command::DeleteHostConflict { host_nqn: get_host_nqn(0) };
+    let mut model = create_evicted_clone();
+    report_path(&mut model, 0, ContestedPath::New);
+    report_path(&mut model, 1, ContestedPath::Evicted);
+    let error = model.execute(command.clone()).unwrap_err();
+    assert!(error.kind == ErrorKind::Unsafe && error.message.contains("node-1"), "{error}");
+    report_path(&mut model, 1, ContestedPath::Abandoned);
+    model.run_for(Duration::from_secs(120));
+    assert!(is_path_evicted(&model, 1), "a frozen clone can return");
+    assert!(
+        model.core.get_summary().warnings.iter().any(|warning| warning.contains("voldrain delete conflict"))
+    );
+    model.execute(command).unwrap();
+    model.wait_until("the end of the conflict", |model| {
+        !model.nodes[1].inventory.hosts[&HOST].is_initiator_ambiguous
+    });
+    assert!(!is_path_evicted(&model, 1));
+}
+
+#[test]
+fn machine_with_another_identifier_inherits_no_eviction() {
+    let mut model = create_evicted_clone();
+    report_path(&mut model, 1, ContestedPath::Evicted);
+    assert!(try_takeover(&mut model, 3, Uuid::from_u128(8), false));
+    model.run_for(Duration::from_secs(2));
+    assert!(!is_path_evicted(&model, 1));
 }

@@ -121,10 +121,10 @@ fn identical_clones_that_divide_the_paths_do_not_both_write() {
         world.run_for(seconds(10))?;
         assert_eq!(world.list_nodes_with_all_hosts(), connected_nodes);
         assert!(list_writers(world)?.len() <= 1);
-        // Every evicted path must be reported abandoned.
         world.start_node(0);
         [0, CLONE].into_iter().for_each(|host| world.cut_host_power(host));
         world.run_for(seconds(35))?;
+        world.delete_host_conflict(0)?;
         world.start_host_with_id(0, FILE_HOST_ID);
         wait_for_admission(world, 0)
     });

@@ -156,6 +156,7 @@ fn convert_host(host: v1::HostRecord) -> HostRecord {
         last_nsid: host.last_nsid,
         initiator: None,
         fenced_initiators: Vec::new(),
+        evicted_nodes: Default::default(),
     }
 }
 
@@ -176,6 +177,7 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         unfinished_replicas: volume.unfinished_replicas,
         needs_all_nodes,
         presumed_revision: None,
+        detached_hosts: Default::default(),
     }
 }
 

@@ -3,6 +3,8 @@
 use voldrain_schema::define_schema;
 use voldrain_types::{NodeId, ReplicaId};
 
+use super::host::DeletionFence;
+
 define_schema! {
     message NodeDisks for voldrain_types::NodeDisks {
         1 => current: Vec<DiskRecord>,
@@ -28,6 +30,7 @@ define_schema! {
     message DeletionRecord for crate::DeletionRecord {
         1 => volume: u64,
         2 => replicas: Vec<ReplicaNode>,
+        70 => pending_fence: Option<DeletionFence>,
     }
 
     entry ReplicaNode for (ReplicaId, NodeId) {

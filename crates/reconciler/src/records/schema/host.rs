@@ -14,6 +14,18 @@ define_schema! {
         20 => initiator: Option<Initiator>,
         21 => fenced_initiators: Vec<Bytes>,
         51 => revision: u64,
+        70 => evicted_nodes: Vec<u32>,
+    }
+
+    message DetachedHosts for crate::DetachedHosts {
+        1 => nqns: Vec<String>,
+    }
+
+    message DeletionFence for crate::DeletionFence {
+        1 => name: String,
+        2 => uuid: Bytes,
+        3 => hosts: DetachedHosts,
+        4 => required_replicas: Vec<u64>,
     }
 
     message Initiator for voldrain_types::Initiator {

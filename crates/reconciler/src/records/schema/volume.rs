@@ -3,6 +3,8 @@
 use voldrain_schema::define_schema;
 use voldrain_types::{MembershipVersion, ReplicaId};
 
+use super::host::DetachedHosts;
+
 define_schema! {
     message StoredVolume for crate::StoredVolume {
         1 => record: VolumeRecord,
@@ -18,6 +20,7 @@ define_schema! {
         36 => required_until: Vec<MemberVersion>,
         5 => needs_all_nodes: bool,
         37 => presumed_revision: Option<u64>,
+        70 => detached_hosts: DetachedHosts,
     }
 
     message ReplicaMove for crate::ReplicaMove {

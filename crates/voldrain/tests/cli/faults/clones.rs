@@ -93,6 +93,14 @@ async fn connect_and_write(attachment: &Attachment, node: &str) -> Result<[Queue
     Ok([admin, io])
 }
 
+#[tokio::test]
+async fn deletion_of_a_conflict_needs_its_host() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.run(&format!("delete conflict {HOST_NQN}")).await.expect_error("not found");
+    workspace.create_volumes(1).await;
+    assert_eq!(workspace.get_json(&format!("delete conflict {HOST_NQN}")).await["existed"], false);
+}
+
 /// See journal/bug-clones-on-different-nodes.md.
 #[tokio::test]
 #[should_panic(expected = "both clones have written")]

@@ -33,3 +33,19 @@ async fn host_frozen_through_a_drain_finds_the_new_target() {
     fixture.host.write(0..8).await;
     fixture.host.check_contents().await;
 }
+
+#[tokio::test]
+async fn forced_deletion_waits_until_a_node_has_stopped_serving_the_volume() {
+    let fixture = Fixture::new("--nodes 6").await;
+    let (cluster, volumes) =
+        (fixture.workspace.open_cluster(), fixture.workspace.get_json("get volumes v").await);
+    let nodes = Vec::from_iter(
+        volumes[0]["replicas"].as_array().unwrap().iter().map(|replica| replica["node"].as_str().unwrap()),
+    );
+    cluster.freeze(&nodes).unwrap();
+    fixture.workspace.run("delete volume v --force --timeout 2s").await.expect_exit_code(3);
+    cluster.thaw(&nodes).unwrap();
+    fixture.workspace.run_ok("delete volume v --force").await;
+    let write = fixture.host.volume.write(0, vec![0xEF; BLOCK_BYTES as usize].into());
+    assert!(!matches!(tokio::time::timeout(Duration::from_secs(1), write).await, Ok(Ok(()))));
+}

@@ -1,0 +1,80 @@
+//! Remembers which hosts may still reach a volume after their detach or its deletion.
+//!
+//! Both are only records, which a target that is cut off does not see. What is pending is stored, so that no change
+//! of leader ends a wait for it.
+
+use voldrain_types::{NodeId, ReplicaId, VolumeId};
+
+use super::ClusterState;
+use super::volume::Volume;
+use super::writes::Priority;
+use crate::{DeletionFence, DetachedHosts, RecordKey};
+
+impl ClusterState {
+    /// Whether no target can serve `volume` to a host that its record does not attach.
+    fn are_detaches_applied(&self, volume: &Volume) -> bool {
+        let record = volume.get_record();
+        let has_applied = |node: NodeId| {
+            volume
+                .definition_revision
+                .is_some_and(|revision| self.nodes[&node].observed.applied_revision >= revision)
+        };
+        // The detach of a volume that is not shared has taken an epoch.
+        (volume.has_served() && (!record.is_shared || has_applied(record.target_node)))
+            || record.members.iter().filter(|member| member.is_full()).all(|member| has_applied(member.node))
+    }
+
+    pub fn may_serve_detached_host(&self, volume: &Volume, nqn: &str) -> bool {
+        volume.stored.detached_hosts.may_contain(nqn) && !self.are_detaches_applied(volume)
+    }
+
+    pub fn forget_applied_detaches(&mut self, id: VolumeId) {
+        let volume = &self.volumes[&id];
+        if !volume.stored.detached_hosts.is_empty() && self.are_detaches_applied(volume) {
+            self.update_volume_intent(id, Priority::Planned, |stored| {
+                stored.detached_hosts = DetachedHosts::default()
+            });
+        }
+    }
+
+    /// Call it before the record loses the attachment of `nqn`.
+    pub fn record_detached_host(&mut self, id: VolumeId, nqn: &str) {
+        self.forget_applied_detaches(id);
+        self.update_volume_intent(id, Priority::Command, |stored| stored.detached_hosts.insert(nqn));
+    }
+
+    /// Call it before `remove_volume`.
+    pub fn start_deletion_fence(&mut self, id: VolumeId) {
+        self.forget_applied_detaches(id);
+        let volume = &self.volumes[&id];
+        let (record, mut hosts) = (volume.get_record(), volume.stored.detached_hosts.clone());
+        for attachment in &record.attachments {
+            hosts.insert(&self.hosts[&attachment.host].record.host_nqn);
+        }
+        // A lost history may have required other members, so then all must be deleted.
+        let required = record.iter_required_members().filter(|_| !self.is_unconfirmed(id));
+        let required_replicas = required.map(|member| member.replica).collect();
+        let fence = DeletionFence { name: record.name.clone(), uuid: record.uuid, hosts, required_replicas };
+        self.deletion_fences.insert(id, fence);
+    }
+
+    pub(super) fn complete_deletion_fence(&mut self, volume: VolumeId, deleted_replica: ReplicaId) {
+        if self
+            .deletion_fences
+            .get(&volume)
+            .is_some_and(|fence| fence.required_replicas.contains(&deleted_replica))
+        {
+            self.deletion_fences.remove(&volume);
+            self.writes.enqueue(RecordKey::Deletion(volume), Priority::Planned);
+            self.change_count += 1;
+        }
+    }
+
+    /// Returns the pending fences, each with the nodes that have not confirmed the deletion.
+    pub fn iter_deletion_fences(
+        &self,
+    ) -> impl Iterator<Item = (&DeletionFence, impl Iterator<Item = NodeId>)> {
+        (self.deletion_fences.iter())
+            .filter_map(|(id, fence)| Some((fence, self.deletion_orders.get(id)?.values().copied())))
+    }
+}
