@@ -4,14 +4,35 @@
 #
 # Inventory names must be the voldrain node names. voldrain runs on the control machine, so the nodes
 # need no admin credentials. A failure ends the play and leaves the wave retired, rebooted or not; run it
-# again to go on.
-- name: Patch the storage nodes
+# again to patch that wave first, and then every other node.
+- name: Find the wave that an earlier run left retired
   hosts: voldrain_nodes
+  any_errors_fatal: true
+  gather_facts: false
+  tasks:
+    - name: Name the label
+      ansible.builtin.set_fact:
+        drain_label: ansible-patch
+
+    - name: List the nodes that have the label
+      ansible.builtin.command:
+        argv: [voldrain, get, nodes, --label, "{{ drain_label }}", --output, json]
+      delegate_to: localhost
+      run_once: true
+      changed_when: false
+      check_mode: false
+      register: labelled_nodes
+
+    - name: Group the nodes by the label
+      ansible.builtin.group_by:
+        key: "{{ 'voldrain_interrupted' if inventory_hostname in labelled_nodes.stdout | from_json | map(attribute='name') else 'voldrain_pending' }}"
+      changed_when: false
+
+- name: Patch the storage nodes
+  hosts: "{{ groups.voldrain_interrupted | default([]) + groups.voldrain_pending | default([]) }}"
   serial: "{{ wave_size | default(10) }}"
   any_errors_fatal: true
   gather_facts: false
-  vars:
-    drain_label: ansible-patch
   tasks:
     - name: Drain and retire the wave
       ansible.builtin.command:

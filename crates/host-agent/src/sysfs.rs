@@ -201,6 +201,29 @@ impl Sysfs {
         read_attribute(&self.get_directory(controller), SECRET_ATTRIBUTE).is_ok_and(|text| text == secret)
     }
 
+    /// Returns the controllers of `host_nqn` that have a namespace and no secret. Linux deletes such a controller
+    /// once its node requires authentication.
+    pub fn list_controllers_without_secret(&self, host_nqn: &str) -> anyhow::Result<Vec<String>> {
+        let mut controllers = self.read_controllers()?;
+        controllers.retain(|controller| {
+            // A kernel without DH-HMAC-CHAP has no such attribute.
+            let secret = read_attribute(&self.get_directory(&controller.name), SECRET_ATTRIBUTE);
+            controller.host_nqn == host_nqn
+                && !controller.paths.is_empty()
+                && (controller.lacks_secret || secret.is_err())
+        });
+        Ok(controllers.into_iter().map(|controller| controller.name).collect())
+    }
+
+    /// Returns the size of a multipath `device`, such as `/dev/nvme0n1`, which may differ from those of its paths.
+    /// Returns `None` if it does not exist.
+    pub fn read_device_size(&self, device: &str) -> anyhow::Result<Option<u64>> {
+        let directory = self.root.join("block").join(device.trim_start_matches("/dev/"));
+        let sector_count = ignore_removed(parse_attribute::<u64>(&directory, "size"))
+            .with_context(|| format!("cannot read the size of {device}"))?;
+        Ok(sector_count.map(|count| count.saturating_mul(SECTOR_BYTES)))
+    }
+
     /// Makes a live controller authenticate again, even if `secret` is the one that it has.
     pub(crate) fn set_secret(&self, controller: &str, secret: &str) -> anyhow::Result<()> {
         self.write_attribute(controller, SECRET_ATTRIBUTE, secret)

@@ -5,8 +5,9 @@ find_pod() {
     kubectl get pods "$(select_component "$1")" --field-selector "spec.nodeName=$2" -o 'jsonpath={.items[0].metadata.name}'
 }
 
+# Takes a pod and an optional query string.
 evict_pod() {
-    kubectl create --raw "/api/v1/namespaces/voldrain/pods/$1/eviction" -f - \
+    kubectl create --raw "/api/v1/namespaces/voldrain/pods/$1/eviction${2:-}" -f - \
         <<<"{\"apiVersion\": \"policy/v1\", \"kind\": \"Eviction\", \"metadata\": {\"name\": \"$1\"}}"
 }
 

@@ -116,7 +116,7 @@ power_off_machine() {
     ip link delete "$1"
     kill -KILL "${MACHINE_PIDS[$1]}"
     wait "${MACHINE_PIDS[$1]}" 2>/dev/null || true
-    ip netns delete "$1"
+    [[ $1 == guest-* ]] || ip netns delete "$1"
 }
 
 start_guest() {
@@ -134,4 +134,5 @@ start_guest() {
         -virtfs "local,mount_tag=share,security_model=none,path=$RIG/share" \
         -device "virtio-net-pci,netdev=outer,romfile=,event_idx=off,mac=$(format_mac_address "$name")" \
         -netdev "tap,id=outer,ifname=$name,script=no,downscript=no") >"$RIG/$name-qemu.log" 2>&1 &
+    MACHINE_PIDS[$name]=$!
 }

@@ -69,12 +69,13 @@ YAML
 }
 
 # Takes the name of a pod, its node, its claim and a script. The claim is at /data, and the rig's files at /share.
+# POD_EDIT may hold a sed script for the manifest.
 start_pod() {
     local mounts='volumeMounts: [{name: share, mountPath: /share}, {name: data, mountPath: /data}]'
     if check_json '.spec.volumeMode == "Block"' kubectl get pvc "$3" >/dev/null; then
         mounts='volumeMounts: [{name: share, mountPath: /share}], volumeDevices: [{name: data, devicePath: /data}]'
     fi
-    kubectl apply -f - >/dev/null <<YAML
+    sed "${POD_EDIT:-}" <<YAML | kubectl apply -f - >/dev/null
 apiVersion: v1
 kind: Pod
 metadata: {name: $1}
@@ -267,18 +268,25 @@ check_guard() {
     wait_until_schedulable
 }
 
-check_evacuation() {
-    local node=${STORAGE_NODES[-1]}
+HAS_HOOK_FILTER='.metadata.annotations // {} | keys | any(startswith("pre-terminate"))'
+
+# Gives the storage node $1 a replica and a Machine.
+create_machine() {
+    local node=$1
     run_voldrain create volume resident --size 8MiB --replica-nodes "$node,${STORAGE_NODES[0]},${STORAGE_NODES[1]}" >/dev/null
     kubectl apply -f - >/dev/null <<<'{"apiVersion": "cluster.x-k8s.io/v1beta2", "kind": "Machine",
         "metadata": {"name": "machine", "finalizers": ["voldrain.io/rig"]}}'
     kubectl annotate node "$node" cluster.x-k8s.io/{machine=machine,cluster-namespace=voldrain} >/dev/null
-    local has_hook='.metadata.annotations | keys | any(startswith("pre-terminate"))'
-    wait_until check_json "$has_hook" kubectl get machine machine
+    wait_until check_json "$HAS_HOOK_FILTER" kubectl get machine machine
+}
+
+check_evacuation() {
+    local node=${STORAGE_NODES[-1]}
+    create_machine "$node"
     kubectl delete machine machine --wait=false >/dev/null
     drain_node "$node" >/dev/null 2>&1
     check_json '.[0].replica_count == 0' run_voldrain get nodes "$node" >/dev/null || fail "the drain returned before the evacuation"
-    wait_until check_json "$has_hook | not" kubectl get machine machine
+    wait_until check_json "$HAS_HOOK_FILTER | not" kubectl get machine machine
     power_off_machine "$node"
     kubectl delete node "$node" >/dev/null
     unset 'STORAGE_NODES[-1]'

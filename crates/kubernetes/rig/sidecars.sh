@@ -37,7 +37,8 @@ reconcile_attachment() {
         jq 'del(.volume_capability)' <<<"$request" | call_driver ControllerUnpublishVolume &&
             kubectl patch volumeattachment "$name" --type merge -p '{"metadata": {"finalizers": null}}'
     else
-        kubectl patch volumeattachment "$name" --type merge -p '{"metadata": {"finalizers": ["voldrain.io/rig"]}}' &&
+        kubectl patch volumeattachment "$name" --type merge -p "$(jq '{metadata: {finalizers: ["voldrain.io/rig"],
+            annotations: {"csi.alpha.kubernetes.io/node-id": .node_id}}}' <<<"$request")" &&
             reply=$(call_driver ControllerPublishVolume <<<"$request") &&
             kubectl patch volumeattachment "$name" --subresource status --type merge \
                 -p "$(jq '{status: {attached: true, attachmentMetadata: .publishContext}}' <<<"$reply")"

@@ -33,7 +33,7 @@ pub struct CertificateResponse {
 pub struct HostRequest {
     /// Tells apart the machines that have had one node name.
     pub machine_id: Uuid,
-    /// `None` changes nothing.
+    /// `None` keeps the secret, unless the release has turned authentication off.
     pub secret: Option<HostSecret>,
 }
 
@@ -42,6 +42,17 @@ pub struct HostResponse {
     pub host_nqn: String,
     /// The nodes that hold the host's volumes.
     pub endpoints: Vec<Endpoint>,
+    /// `None` from an operator before 0.4.0.
+    pub has_secret: Option<bool>,
+}
+
+/// Whether two NQNs are those of machines that have had one node name in one Kubernetes cluster.
+pub fn is_same_node(host_nqn: &str, other_nqn: &str) -> bool {
+    let [node, other_node] = [host_nqn, other_nqn].map(|nqn| {
+        let (node, machine_id) = nqn.strip_prefix(HOST_NQN_PREFIX)?.rsplit_once(':')?;
+        Uuid::try_parse(machine_id).ok().map(|_| node)
+    });
+    host_nqn == other_nqn || node.is_some() && node == other_node
 }
 
 #[derive(Clone, clap::Args)]

@@ -25,7 +25,7 @@ enum Command {
     Credentials(credentials::Args),
     RestartStoragePod(operator::RestartArgs),
     /// Fail while a volume is attached, as the hook before an uninstallation
-    CheckUninstall,
+    CheckUninstall(operator::Args),
     /// Wait for SIGTERM, as the container of a guard pod
     Guard,
 }
@@ -37,7 +37,7 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Operator(args) => operator::run(args).await,
         Command::Credentials(args) => credentials::run(args).await,
         Command::RestartStoragePod(args) => operator::restart_storage_pod(args).await,
-        Command::CheckUninstall => operator::check_uninstall().await,
+        Command::CheckUninstall(args) => operator::check_uninstall(args).await,
         Command::Guard => std::future::pending().await,
     }
 }
@@ -45,7 +45,7 @@ async fn run_command(command: Command) -> Result<()> {
 /// Every command continues from any point at its next start, so SIGTERM needs no clean-up. Process 1 of
 /// a container ignores the signal unless it has a handler.
 async fn run_until_termination(command: Command) -> Result<()> {
-    let is_daemon = !matches!(command, Command::RestartStoragePod(_) | Command::CheckUninstall);
+    let is_daemon = !matches!(command, Command::RestartStoragePod(_) | Command::CheckUninstall(_));
     let mut termination = signal(SignalKind::terminate())?;
     tokio::select! {
         result = run_command(command) => result,

@@ -13,7 +13,7 @@ use voldrain_types::control::Endpoint;
 use self::parameters::{SizeRange, has_settings, parse_parameters};
 use crate::csi::controller_service_capability::{Rpc, rpc};
 use crate::csi::*;
-use crate::enrollment::HOST_NQN_PREFIX;
+use crate::enrollment::{HOST_NQN_PREFIX, is_same_node};
 
 /// Shorter than the timeout that the chart gives the sidecars, so that the claim's event names the blocker.
 const READY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -125,15 +125,22 @@ impl ControllerService {
         Err(Status::not_found(format!("the node plugin of {host_nqn} has not registered a secret")))
     }
 
+    async fn detach_hosts(&self, volume_id: &str, host_nqns: Vec<&String>) -> Result<(), Status> {
+        for host_nqn in host_nqns {
+            let request = api::DetachRequest { host_nqn: host_nqn.clone(), force: true };
+            self.client.detach(volume_id, &request).await.map_err(convert_error)?;
+        }
+        Ok(())
+    }
+
     /// Returns once no detached host can write, so that another node may attach the volume.
     async fn detach_volume(&self, request: ControllerUnpublishVolumeRequest) -> Result<(), Status> {
         let volume = self.get_volume(&request.volume_id).await?;
-        let hosts = volume.attachments.iter().map(|attachment| attachment.host_nqn.clone());
-        // An empty node_id means every node.
-        for host_nqn in hosts.filter(|host_nqn| request.node_id.is_empty() || *host_nqn == request.node_id) {
-            let detach_request = api::DetachRequest { host_nqn, force: true };
-            self.client.detach(&request.volume_id, &detach_request).await.map_err(convert_error)?;
-        }
+        let hosts = volume.attachments.iter().map(|attachment| &attachment.host_nqn);
+        // An empty node_id means every node. The attacher names the node's current machine, which after a
+        // reinstallation is not the one that was attached.
+        let hosts = hosts.filter(|nqn| request.node_id.is_empty() || is_same_node(nqn, &request.node_id));
+        self.detach_hosts(&request.volume_id, hosts.collect()).await?;
         self.wait_until_ready(&volume).await
     }
 }
@@ -215,6 +222,9 @@ impl controller_server::Controller for ControllerService {
             let message = format!("volume {} is shared, so it cannot guarantee a single writer", volume.name);
             return Err(Status::failed_precondition(message));
         }
+        let hosts = volume.attachments.iter().map(|attachment| &attachment.host_nqn);
+        let predecessors = hosts.filter(|nqn| **nqn != host_nqn && is_same_node(nqn, &host_nqn));
+        self.detach_hosts(&request.volume_id, predecessors.collect()).await?;
         let attach_request = api::AttachRequest { host_nqn };
         let volume = self.client.attach(&request.volume_id, &attach_request).await.map_err(convert_error)?;
         self.wait_until_ready(&volume).await?;

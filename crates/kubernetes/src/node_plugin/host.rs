@@ -30,6 +30,8 @@ const NEXT_SECRET_FILE: &str = "secret.next";
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(3600);
 /// Shorter than the kubelet's timeout of two minutes.
 const DEVICE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Between the checks while authentication is being turned on or off.
+const TRANSITION_INTERVAL: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the agent may go without finding a device before discovery starts again from other nodes.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -73,6 +75,24 @@ fn read_or_create_file(path: &Path, create_text: impl FnOnce() -> String) -> Res
     read_file(path)
 }
 
+fn generate_secret() -> String {
+    Secret::from_key(rand::random()).to_text()
+}
+
+/// Returns the device of the volume `uuid` if it can take I/O and has at least `min_size_bytes`.
+fn find_usable_device(sysfs: &Sysfs, uuid: Uuid, min_size_bytes: u64) -> Result<Option<VolumeDevice>> {
+    let Some(device) = find_device(sysfs, uuid)? else { return Ok(None) };
+    let is_served = device.paths.iter().any(|path| path.is_live() && path.ana_state == "optimized");
+    // Linux resizes a path before the device, and the device follows whichever path it scanned last.
+    let size_bytes = sysfs.read_device_size(&device.device)?;
+    let size_bytes = size_bytes.filter(|&size_bytes| is_served && size_bytes >= min_size_bytes);
+    Ok(size_bytes.map(|size_bytes| VolumeDevice { size_bytes, ..device }))
+}
+
+fn find_device(sysfs: &Sysfs, uuid: Uuid) -> Result<Option<VolumeDevice>> {
+    Ok(list_devices(sysfs)?.into_iter().find(|device| device.uuid == uuid.to_string()))
+}
+
 impl HostArgs {
     fn build_request(&self, secret: Option<String>) -> Result<HostRequest> {
         let path = self.state_dir.join(MACHINE_ID_FILE);
@@ -81,9 +101,16 @@ impl HostArgs {
         Ok(HostRequest { machine_id, secret: secret.map(HostSecret) })
     }
 
-    fn is_registered(&self) -> bool {
-        self.state_dir.join(NQN_FILE).exists()
-            && (self.no_authentication || self.state_dir.join(SECRET_FILE).exists())
+    fn find_secret_file(&self) -> Option<PathBuf> {
+        Some(self.state_dir.join(SECRET_FILE)).filter(|path| path.exists())
+    }
+
+    /// Gives a registered machine its first secret, which the agent must use before the cluster requires it.
+    fn create_first_secret(&self) -> Result<()> {
+        // The cluster may already have the next secret.
+        let next_path = self.state_dir.join(NEXT_SECRET_FILE);
+        read_or_create_file(&next_path, generate_secret)?;
+        Ok(fs::rename(next_path, self.state_dir.join(SECRET_FILE))?)
     }
 
     /// Registers the host, with a new secret if one is due. Returns whether the secret changed.
@@ -96,7 +123,7 @@ impl HostArgs {
         let is_due = !self.no_authentication
             && (age.is_none_or(|age| age >= self.secret_lifetime) || next_path.exists());
         let secret = match is_due {
-            true => Some(read_or_create_file(&next_path, || Secret::from_key(rand::random()).to_text())?),
+            true => Some(read_or_create_file(&next_path, generate_secret)?),
             false => (!self.no_authentication).then(|| read_file(&path)).transpose()?,
         };
         let response: HostResponse =
@@ -113,7 +140,12 @@ impl HostArgs {
             // After a power loss that undoes this, the next start registers the same secret again.
             fs::rename(&next_path, &path)?;
         }
-        Ok(is_due)
+        // The agent needs the secret for as long as the cluster requires it.
+        let is_removed = self.no_authentication && response.has_secret == Some(false) && path.exists();
+        if is_removed {
+            fs::remove_file(&path)?;
+        }
+        Ok(is_due || is_removed)
     }
 }
 
@@ -135,8 +167,10 @@ impl Host {
     pub async fn start(args: HostArgs) -> Result<Self> {
         let sysfs = Sysfs::default();
         sysfs.check_multipath()?;
-        if !args.is_registered() {
+        if !args.state_dir.join(NQN_FILE).exists() {
             args.register_host().await?;
+        } else if !args.no_authentication && args.find_secret_file().is_none() {
+            args.create_first_secret()?;
         }
         let host = Self {
             host_nqn: read_file(&args.state_dir.join(NQN_FILE))?,
@@ -153,14 +187,33 @@ impl Host {
 
     pub async fn renew_registration(&self) -> Result<()> {
         loop {
+            self.wait_until_controllers_have_secret().await?;
             if self.args.register_host().await? {
-                tracing::info!("replaced the host's secret");
+                tracing::info!("changed the host's secret");
                 let agent = &mut *self.agent.lock().await;
                 if let Some(endpoints) = agent.as_ref().map(|agent| agent.endpoints.clone()) {
                     self.restart_agent(agent, endpoints)?;
                 }
             }
-            sleep(REGISTRATION_INTERVAL.min(self.args.secret_lifetime)).await;
+            let is_removal_pending = self.args.no_authentication && self.args.find_secret_file().is_some();
+            let interval = if is_removal_pending { TRANSITION_INTERVAL } else { REGISTRATION_INTERVAL };
+            sleep(interval.min(self.args.secret_lifetime)).await;
+        }
+    }
+
+    /// Waits for the agent to replace the controllers that the registration of a secret would delete.
+    async fn wait_until_controllers_have_secret(&self) -> Result<()> {
+        loop {
+            let controllers = self.sysfs.list_controllers_without_secret(&self.host_nqn)?;
+            if self.args.no_authentication || controllers.is_empty() {
+                return Ok(());
+            }
+            tracing::warn!(
+                ?controllers,
+                "the host's secret is registered once these controllers are replaced. If one stays, drain its \
+                 storage node, or stop this machine's pods. The kernel must have DH-HMAC-CHAP"
+            );
+            sleep(TRANSITION_INTERVAL).await;
         }
     }
 
@@ -173,7 +226,7 @@ impl Host {
             discovery: endpoints.clone(),
             host_nqn: Some(self.host_nqn.clone()),
             nvme_dir: self.args.state_dir.clone(),
-            secret_file: (!self.args.no_authentication).then(|| self.args.state_dir.join(SECRET_FILE)),
+            secret_file: self.args.find_secret_file(),
             ..AgentCommand::try_parse_from(["agent", "--discovery", "localhost"])?.args
         };
         let agent = Agent::new(Settings::load(args)?, self.sysfs.clone(), LinuxKernel)?;
@@ -211,7 +264,7 @@ impl Host {
     }
 
     pub fn find_device(&self, uuid: Uuid) -> Result<Option<VolumeDevice>> {
-        Ok(list_devices(&self.sysfs)?.into_iter().find(|device| device.uuid == uuid.to_string()))
+        find_device(&self.sysfs, uuid)
     }
 
     /// Returns the device of the volume `uuid` once it can take I/O and has at least `min_size_bytes`.
@@ -223,12 +276,8 @@ impl Host {
     ) -> Result<VolumeDevice> {
         let start_time = Instant::now();
         loop {
-            let is_usable = |device: &VolumeDevice| {
-                device.size_bytes >= min_size_bytes
-                    && device.paths.iter().any(|path| path.is_live() && path.ana_state == "optimized")
-                    && Path::new(&device.device).exists()
-            };
-            if let Some(device) = self.find_device(uuid)?.filter(is_usable) {
+            let device = find_usable_device(&self.sysfs, uuid, min_size_bytes)?;
+            if let Some(device) = device.filter(|device| Path::new(&device.device).exists()) {
                 return Ok(device);
             }
             ensure!(
@@ -239,5 +288,61 @@ impl Host {
             self.rediscover_paths(endpoints, start_time.elapsed()).await?;
             sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const HOST_NQN: &str = "nqn.2027-01.test:host";
+
+    fn write_attribute(root: &TempDir, name: &str, value: &str) {
+        write_file(&root.path().join(name), value).unwrap();
+    }
+
+    /// Returns a sysfs tree with one controller, whose path to the volume with the nil UUID has 2 MiB.
+    fn create_sysfs() -> (TempDir, Sysfs) {
+        let root = TempDir::new().unwrap();
+        for (name, value) in [
+            ("transport", "tcp"),
+            ("address", "traddr=127.0.0.1,trsvcid=4420"),
+            ("hostnqn", HOST_NQN),
+            ("subsysnqn", "nqn.2027-01.test:subsystem"),
+            ("model", "voldrain"),
+            ("state", "live"),
+            ("nvme0c0n1/nsid", "1"),
+            ("nvme0c0n1/uuid", &Uuid::nil().to_string()),
+            ("nvme0c0n1/ana_state", "optimized"),
+            ("nvme0c0n1/size", "4096"),
+        ] {
+            write_attribute(&root, &format!("class/nvme/nvme0/{name}"), value);
+        }
+        let sysfs = Sysfs::new(root.path());
+        (root, sysfs)
+    }
+
+    #[test]
+    fn device_that_is_smaller_than_its_path_has_not_grown() {
+        let (root, sysfs) = create_sysfs();
+        for (sector_count, expected) in [("2048", None), ("4096", Some(2 << 20))] {
+            write_attribute(&root, "block/nvme0n1/size", sector_count);
+            let device = find_usable_device(&sysfs, Uuid::nil(), 2 << 20).unwrap();
+            assert_eq!(device.map(|device| device.size_bytes), expected);
+        }
+    }
+
+    #[test]
+    fn controller_without_a_secret_delays_the_registration_on_any_kernel() {
+        let (root, sysfs) = create_sysfs();
+        let list_controllers = |host_nqn| sysfs.list_controllers_without_secret(host_nqn).unwrap();
+        assert_eq!(list_controllers(HOST_NQN), ["nvme0"]);
+        write_attribute(&root, "class/nvme/nvme0/dhchap_secret", "none");
+        assert_eq!(list_controllers(HOST_NQN), ["nvme0"]);
+        assert!(list_controllers("nqn.2027-01.test:other").is_empty());
+        write_attribute(&root, "class/nvme/nvme0/dhchap_secret", &generate_secret());
+        assert!(list_controllers(HOST_NQN).is_empty());
     }
 }

@@ -179,6 +179,10 @@ impl node_server::Node for NodeService {
                 );
             }
             if !matches!(access.kind, AccessType::Mount { .. }) {
+                // The flag belongs to the device, so it is not set while another pod may write.
+                if !is_read_only || !mounts::is_mounted_elsewhere(&device, [&staging_path, &path])? {
+                    mounts::set_read_only(&device, is_read_only)?;
+                }
                 return mounts::bind_mount(&device, &path, is_read_only);
             }
             // The kubelet of a node that was fenced still counts its dead mount as staged.

@@ -106,6 +106,11 @@ pub fn mount_device(device: &Path, path: &Path, file_system: FileSystem, flags: 
     run_checked(Command::new("mount").args(["--types", name, "--options", &options]).arg(device).arg(path))
 }
 
+/// A read-only mount of a device file does not prevent writes to the device.
+pub fn set_read_only(device: &Path, is_read_only: bool) -> Result<()> {
+    run_checked(Command::new("blockdev").arg(if is_read_only { "--setro" } else { "--setrw" }).arg(device))
+}
+
 /// Makes the directory or device file `source` appear at `path`, in place of any other mount.
 pub fn bind_mount(source: &Path, path: &Path, is_read_only: bool) -> Result<()> {
     unmount_all(path)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use k8s_openapi::ByteString;
-use k8s_openapi::api::admissionregistration::v1::ValidatingWebhookConfiguration;
+use k8s_openapi::api::admissionregistration::v1::MutatingWebhookConfiguration;
 use k8s_openapi::api::core::v1::{ConfigMap, Secret};
 use kube::Api;
 use kube::api::{ObjectMeta, Patch, PatchParams};
@@ -64,7 +64,7 @@ pub async fn publish_authority(operator: &Operator) -> Result<()> {
     config_maps.patch(&settings.get_name("ca"), &parameters, &Patch::Apply(config_map)).await?;
     if settings.cluster.is_some() {
         let webhook = json!({ "name": "guard.voldrain.io", "clientConfig": { "caBundle": ByteString(certificate.into()) } });
-        let configurations = Api::<ValidatingWebhookConfiguration>::all(kubernetes.clone());
+        let configurations = Api::<MutatingWebhookConfiguration>::all(kubernetes.clone());
         let patch = Patch::Strategic(json!({ "webhooks": [webhook] }));
         configurations.patch(&settings.get_name("guard"), &Default::default(), &patch).await?;
     }

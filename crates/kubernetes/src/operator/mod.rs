@@ -12,8 +12,9 @@ mod upgrade;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -53,6 +54,8 @@ struct Settings {
     /// The DNS names in the operator's certificate.
     host_names: Vec<String>,
     server_tls_dir: PathBuf,
+    /// If false, a node plugin that registers without a secret loses the one that it had.
+    host_authentication: bool,
     /// `None` if the voldrain cluster runs elsewhere.
     cluster: Option<ClusterSettings>,
 }
@@ -80,9 +83,16 @@ struct Operator {
     authority: CertificateAuthority,
     /// Differs between releases that share a voldrain cluster.
     host_nqn_prefix: String,
+    /// The storage pod of every online node has the chart's current settings.
+    are_online_storage_pods_current: AtomicBool,
 }
 
 impl Settings {
+    fn load(path: &Path) -> Result<Self> {
+        let contents = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&contents).with_context(|| format!("invalid {}", path.display()))
+    }
+
     fn get_name(&self, component: &str) -> String {
         format!("{}-{component}", self.release)
     }
@@ -119,10 +129,7 @@ async fn repeat_pass(name: &str, interval: Duration, mut pass: impl AsyncFnMut()
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let settings =
-        std::fs::read(&args.settings).with_context(|| format!("cannot read {}", args.settings.display()))?;
-    let settings: Settings =
-        serde_json::from_slice(&settings).with_context(|| format!("invalid {}", args.settings.display()))?;
+    let settings = Settings::load(&args.settings)?;
     let kubernetes = kube::Client::try_default().await?;
     let authority = authority::load_or_create_authority(&kubernetes, &settings).await?;
     settings.save_own_certificates(&authority)?;
@@ -132,6 +139,7 @@ pub async fn run(args: Args) -> Result<()> {
     let operator = Arc::new(Operator {
         voldrain: voldrain_api::Client::new(&ClientConfig::load(&args.config)?)?,
         host_nqn_prefix: format!("{HOST_NQN_PREFIX}{cluster_id:.8}:"),
+        are_online_storage_pods_current: settings.cluster.is_none().into(),
         settings,
         kubernetes,
         authority,
@@ -161,6 +169,7 @@ pub async fn run(args: Args) -> Result<()> {
     let background = async {
         tokio::join!(
             manage_cluster,
+            hosts::reattach_volumes_forever(&operator),
             hosts::delete_unused_hosts_forever(&operator),
             repeat_pass("renew certificates", RENEWAL_INTERVAL, async || settings
                 .save_own_certificates(&operator.authority)),

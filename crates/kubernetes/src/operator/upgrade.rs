@@ -1,5 +1,6 @@
 //! Restarts outdated storage pods through a rollout. Their DaemonSet never restarts one by itself.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +10,7 @@ use kube::api::{DeleteParams, ListParams, Preconditions};
 use kube::{Api, ResourceExt};
 use voldrain_api::{Rollout, RolloutState};
 
+use super::guard::get_node_name;
 use super::{ClusterSettings, Operator, compute_short_hash, format_selector, repeat_pass};
 
 const NODE_CONTAINER_NAME: &str = "node";
@@ -24,7 +26,7 @@ pub struct RestartArgs {
     node: String,
 }
 
-fn select_storage_objects(release: &str) -> ListParams {
+pub fn select_storage_objects(release: &str) -> ListParams {
     ListParams::default().labels(&format_selector(release, "storage"))
 }
 
@@ -48,13 +50,33 @@ pub async fn restart_storage_pod(args: RestartArgs) -> Result<()> {
 }
 
 pub async fn upgrade_forever(operator: &Operator, cluster: &ClusterSettings) {
-    repeat_pass("upgrade the storage pods", PASS_INTERVAL, async || {
-        upgrade_storage_pods(operator, cluster).await
-    })
-    .await;
+    // A rollout's runner waits for a pod that cannot start, so another loop must replace that pod.
+    tokio::join!(
+        repeat_pass("upgrade the storage pods", PASS_INTERVAL, async || {
+            upgrade_storage_pods(operator, cluster).await
+        }),
+        repeat_pass("replace stopped storage pods", PASS_INTERVAL, async || {
+            replace_stopped_pods(operator).await
+        }),
+    );
 }
 
-async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) -> Result<()> {
+pub fn is_node_running(pod: &Pod) -> bool {
+    let mut statuses = pod.status.iter().flat_map(|status| status.container_statuses.iter().flatten());
+    statuses.any(|status| {
+        status.name == NODE_CONTAINER_NAME
+            && status.state.as_ref().is_some_and(|state| state.running.is_some())
+    })
+}
+
+/// The storage pods of earlier revisions, by whether their nodes are online.
+struct OutdatedPods {
+    newest_revision: i64,
+    online: Vec<Pod>,
+    offline: Vec<Pod>,
+}
+
+async fn list_outdated_pods(operator: &Operator) -> Result<OutdatedPods> {
     let release = &operator.settings.release;
     let (pods, parameters) =
         (Api::<Pod>::default_namespaced(operator.kubernetes.clone()), select_storage_objects(release));
@@ -62,34 +84,37 @@ async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) ->
     let mut outdated_pods = pods.list(&parameters).await?.items;
     let revisions =
         Api::<ControllerRevision>::default_namespaced(operator.kubernetes.clone()).list(&parameters).await?;
-    let Some(newest) = revisions.into_iter().max_by_key(|revision| revision.revision) else { return Ok(()) };
+    let newest = revisions.into_iter().max_by_key(|revision| revision.revision);
+    let newest = newest.context("the DaemonSet has no revision yet")?;
     let hash = newest.labels().get(HASH_LABEL).context("the DaemonSet's revision has no hash")?;
     outdated_pods.retain(|pod| {
         pod.labels().get(HASH_LABEL) != Some(hash) && pod.metadata.deletion_timestamp.is_none()
     });
-
     let nodes = operator.voldrain.list_nodes(&Default::default()).await?;
-    let (mut node_names, mut pod_uids) = (Vec::new(), String::new());
-    for pod in &outdated_pods {
-        let name = pod.spec.as_ref().and_then(|spec| spec.node_name.as_ref());
-        let mut statuses = pod.status.iter().flat_map(|status| status.container_statuses.iter().flatten());
-        let is_running = statuses.any(|status| {
-            status.name == NODE_CONTAINER_NAME
-                && status.state.as_ref().is_some_and(|state| state.running.is_some())
-        });
-        match nodes.iter().find(|node| Some(&node.name) == name && node.online) {
-            Some(node) => {
-                node_names.push(node.name.clone());
-                pod_uids.extend(pod.uid());
-            }
-            // It serves nothing, and a rollback must replace a pod that cannot start.
-            None if !is_running => delete_pod(&pods, pod).await?,
-            None => {}
-        }
+    let (online, offline) = outdated_pods
+        .into_iter()
+        .partition(|pod| nodes.iter().any(|node| Some(&*node.name) == get_node_name(pod) && node.online));
+    Ok(OutdatedPods { newest_revision: newest.revision, online, offline })
+}
+
+/// Such a pod serves nothing, and a rollback must replace a pod that cannot start.
+async fn replace_stopped_pods(operator: &Operator) -> Result<()> {
+    let outdated_pods = list_outdated_pods(operator).await?;
+    operator.are_online_storage_pods_current.store(outdated_pods.online.is_empty(), Ordering::Relaxed);
+    for pod in outdated_pods.offline.iter().filter(|pod| !is_node_running(pod)) {
+        delete_pod(&Api::default_namespaced(operator.kubernetes.clone()), pod).await?;
     }
+    Ok(())
+}
+
+async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) -> Result<()> {
+    let release = &operator.settings.release;
+    let OutdatedPods { newest_revision, online, .. } = list_outdated_pods(operator).await?;
+    let node_names: Vec<_> = online.iter().filter_map(get_node_name).map(str::to_owned).collect();
+    let pod_uids: String = online.iter().filter_map(|pod| pod.uid()).collect();
 
     // A node that was down during a revision's rollout gets a rollout of its own when it returns.
-    let revision_prefix = format!("{LABEL_PREFIX}{}-", newest.revision);
+    let revision_prefix = format!("{LABEL_PREFIX}{newest_revision}-");
     let label = format!("{revision_prefix}{}", compute_short_hash(&pod_uids));
     let is_final = |rollout: &Rollout| {
         rollout.label == label

@@ -161,18 +161,22 @@ impl Workspace {
 
     /// Starts `voldrain` with `arguments`, which are split as a shell would split them.
     pub fn spawn(&self, arguments: &str) -> Child {
+        self.build_command(BINARY).args(shlex::split(arguments).unwrap()).spawn().unwrap()
+    }
+
+    /// Returns a command for `program` that finds `voldrain` and the cluster.
+    pub fn build_command(&self, program: &str) -> Command {
         let binary_directory = Path::new(BINARY).parent().unwrap().display();
-        Command::new(BINARY)
-            .args(shlex::split(arguments).unwrap())
+        let mut command = Command::new(program);
+        command
             .current_dir(&self.directory)
             .env("VOLDRAIN_CONFIG", "cluster/config.toml")
             .env("PATH", format!("{binary_directory}:{}", std::env::var("PATH").unwrap()))
             .stdin(Stdio::null())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()
-            .unwrap()
+            .kill_on_drop(true);
+        command
     }
 
     pub async fn run(&self, arguments: &str) -> Outcome {

@@ -1,6 +1,6 @@
-//! The shipped example configurations.
+//! The shipped example configurations and playbook.
 
-use crate::harness::Workspace;
+use crate::harness::{Workspace, wait_for_outcome};
 
 #[tokio::test]
 async fn every_key_of_the_example_configurations_is_accepted() {
@@ -20,4 +20,24 @@ async fn every_key_of_the_example_configurations_is_accepted() {
         // The missing credentials are the first problem after the file has been validated.
         workspace.run(&format!("{arguments} example.toml")).await.expect_error("ca.crt");
     }
+}
+
+#[tokio::test]
+#[ignore = "needs ansible-playbook"]
+async fn ansible_example_continues_with_the_wave_that_is_still_retired() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.create_volumes(1).await;
+    workspace.run_ok("drain node-1 --label ansible-patch --retire").await;
+    workspace.write_file("inventory", "[voldrain_nodes]\nnode-0\nnode-1\nnode-2\n");
+    workspace.write_file("play.yml", include_str!("../../../../packaging/examples/ansible-patch.yml"));
+    let mut command = workspace.build_command("ansible-playbook");
+    command.args("-i inventory -e wave_size=1 --skip-tags upgrade,reboot play.yml".split(' '));
+    command.envs(["ANSIBLE_HOME", "ANSIBLE_REMOTE_TEMP"].map(|name| (name, workspace.get_path("ansible"))));
+    let outcome =
+        wait_for_outcome(command.env("LC_ALL", "C.UTF-8").spawn().unwrap()).await.expect_exit_code(0);
+    let tasks = outcome.stdout.split("TASK [Drain and retire the wave]").skip(1);
+    let drained_nodes: Vec<_> =
+        tasks.map(|text| text.split(['[', ' ']).find(|word| word.starts_with("node-"))).collect();
+    assert_eq!(drained_nodes, ["node-1", "node-0", "node-2"].map(Some));
+    assert_eq!(workspace.get_json("get nodes --label ansible-patch").await, serde_json::json!([]));
 }

@@ -39,8 +39,13 @@ subjects:
   - {kind: ServiceAccount, name: {{ include "voldrain.name" $component }}, namespace: {{ (first .).Release.Namespace }}}
 {{- end }}
 
+{{/* Helm reads every number of a values file as a float, and would print a large one with an exponent. */}}
+{{- define "voldrain.scalar" -}}
+{{ if kindIs "float64" . }}{{ toJson . }}{{ else }}{{ . }}{{ end }}
+{{- end }}
+
 {{- define "voldrain.image" -}}
-image: {{ required "set image.repository to the image that packaging/build-image built" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+image: {{ required "set image.repository to the image that packaging/build-image built" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion | include "voldrain.scalar" }}
 imagePullPolicy: {{ .Values.image.pullPolicy }}
 {{- end }}
 

@@ -3,6 +3,7 @@ release: {{ .Release.Name }}
 listen: "{{ .Values.listenAddress }}:7443"
 hostNames: [{{ include "voldrain.operatorHost" . }}]
 serverTlsDir: /private/server
+hostAuthentication: {{ not (not .Values.hosts.authentication) }}
 {{- if not .Values.external.endpoints }}
 cluster:
   clientTlsDir: /tls
@@ -39,10 +40,11 @@ cluster:
 - {apiGroups: [authentication.k8s.io], resources: [tokenreviews], verbs: [create]}
 - {apiGroups: [""], resources: [namespaces], resourceNames: [kube-system], verbs: [get]}
 - {apiGroups: [storage.k8s.io], resources: [csinodes, volumeattachments], verbs: [list]}
+- {apiGroups: [storage.k8s.io], resources: [volumeattachments/status], verbs: [patch]}
 {{- if not .Values.external.endpoints }}
 - {apiGroups: [""], resources: [nodes], verbs: [get, list, watch]}
 - apiGroups: [admissionregistration.k8s.io]
-  resources: [validatingwebhookconfigurations]
+  resources: [mutatingwebhookconfigurations]
   resourceNames: [{{ .Release.Name }}-guard]
   verbs: [patch]
 {{- if .Values.operator.machineApiVersion }}
@@ -63,9 +65,14 @@ cluster:
 {{- end }}
 {{- end }}
 
-{{- $component := list . "operator" }}
+{{/* The contents of the operator's ConfigMap, as JSON. */}}
+{{- define "voldrain.operatorFiles" -}}
 {{- $settings := include "voldrain.operatorSettings" . | fromYaml | toPrettyJson }}
-{{- $configuration := append $component (dict "settings.json" $settings "client.toml" (include "voldrain.clientConfiguration" .)) }}
+{{- dict "settings.json" $settings "client.toml" (include "voldrain.clientConfiguration" .) | toJson }}
+{{- end }}
+
+{{- $component := list . "operator" }}
+{{- $configuration := append $component (include "voldrain.operatorFiles" . | fromJson) }}
 {{ include "voldrain.serviceAccount" $component }}
 ---
 {{ include "voldrain.role" (list . "operator" "ClusterRole" (include "voldrain.operatorClusterRules" .)) }}
@@ -86,7 +93,10 @@ apiVersion: apps/v1
 kind: Deployment
 {{ include "voldrain.metadata" $component }}
 spec:
-  strategy: {type: Recreate}
+  # Recreate would wait for a terminating pod on a node that is down. Two operators may overlap.
+  strategy:
+    type: RollingUpdate
+    rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   selector:
     matchLabels: {{- include "voldrain.labels" $component | nindent 6 }}
   template:
@@ -137,7 +147,8 @@ spec:
 {{ include "voldrain.serviceAccount" (list . "guard") }}
 ---
 apiVersion: admissionregistration.k8s.io/v1
-kind: ValidatingWebhookConfiguration
+# Mutating, so that it runs before the policy below and can annotate the evictions that it allows.
+kind: MutatingWebhookConfiguration
 {{ include "voldrain.metadata" (list . "guard") }}
 webhooks:
   - name: guard.voldrain.io
@@ -156,4 +167,37 @@ webhooks:
       - {name: is-guard, expression: "request.name.startsWith('{{ .Release.Name }}-guard-')"}
     rules:
       - {apiGroups: [""], apiVersions: [v1], resources: [pods/eviction], operations: [CREATE]}
+---
+# The API server ignores the budget of a pod that is pending or has exited, so this policy enforces it.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+{{ include "voldrain.metadata" (list . "guard") }}
+spec:
+  # An API server that has not yet listed the budgets must not abort the drains.
+  failurePolicy: Ignore
+  paramKind: {apiVersion: policy/v1, kind: PodDisruptionBudget}
+  matchConstraints:
+    namespaceSelector:
+      matchLabels: {kubernetes.io/metadata.name: {{ .Release.Namespace }}}
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods/eviction], operations: [CREATE]}
+  validations:
+    - expression: >-
+        params.metadata.name != request.name
+        || has(params.status.currentHealthy) && params.status.currentHealthy > 0
+        || has(object.metadata.annotations) && 'voldrain.io/reviewed' in object.metadata.annotations
+      reason: Forbidden
+      message: voldrain's operator does not answer, and the node's guard pod is not ready; repeat the drain once the operator runs
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+{{ include "voldrain.metadata" (list . "guard") }}
+spec:
+  policyName: {{ include "voldrain.name" (list . "guard") }}
+  validationActions: [Deny]
+  paramRef:
+    namespace: {{ .Release.Namespace }}
+    selector:
+      matchLabels: {{- include "voldrain.labels" (list . "guard") | nindent 8 }}
+    parameterNotFoundAction: Allow
 {{- end }}

@@ -21,6 +21,6 @@ volumeBindingMode: {{ .volumeBindingMode | default "Immediate" }}
 mountOptions: {{ .mountOptions | default list | toJson }}
 parameters:
   {{- range $key, $value := .parameters }}
-  {{ $key | quote }}: {{ $value | quote }}
+  {{ $key | quote }}: {{ include "voldrain.scalar" $value | quote }}
   {{- end }}
 {{- end }}

@@ -20,4 +20,13 @@ spec:
         - name: check
           {{- include "voldrain.image" . | nindent 10 }}
           {{- include "voldrain.unprivileged" . | nindent 10 }}
-          command: [voldrain-kubernetes, check-uninstall]
+          command: [voldrain-kubernetes, check-uninstall, --settings=/configuration/settings.json, --config=/configuration/client.toml]
+          volumeMounts:
+            - {name: private, mountPath: /private}
+            - {name: tls, mountPath: /tls}
+            - {name: configuration, mountPath: /configuration}
+      volumes:
+        - {name: private, emptyDir: {medium: Memory}}
+        - {name: tls, emptyDir: {medium: Memory}}
+        - name: configuration
+          configMap: {name: {{ include "voldrain.configurationName" (list . "operator" (include "voldrain.operatorFiles" . | fromJson)) }}}

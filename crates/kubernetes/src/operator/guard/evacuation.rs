@@ -1,6 +1,7 @@
 //! Moves the replicas off a machine that is about to be deleted. Retirement assumes that the disk returns.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -17,6 +18,8 @@ const EVACUATE_ANNOTATION: &str = "voldrain.io/evacuate";
 const DELETION_TAINTS: [&str; 2] = ["ToBeDeletedByClusterAutoscaler", "karpenter.sh/disrupted"];
 /// Cluster API keeps a deleted Machine's server until no annotation has this prefix.
 const HOOK_ANNOTATION: &str = "pre-terminate.delete.hook.machine.cluster.x-k8s.io/voldrain";
+/// Names a held Machine's node, whose Node may be deleted first.
+const NODE_ANNOTATION: &str = "voldrain.io/node";
 /// Marks an evacuation as ours, so that one which an operator started is never cancelled.
 const CORDON_LABEL: &str = "kubernetes-evacuation";
 
@@ -27,6 +30,14 @@ pub fn has_deletion_taint(node: &Node) -> bool {
 
 fn is_evacuated(storage_node: &api::Node) -> bool {
     storage_node.evacuating && storage_node.replica_count == 0
+}
+
+fn is_running_on(storage_node: &api::Node, node: &Node) -> bool {
+    let mut addresses = node.status.iter().flat_map(|status| status.addresses.iter().flatten());
+    let endpoint = storage_node.nvme_endpoint.parse::<SocketAddr>();
+    storage_node.online
+        && endpoint
+            .is_ok_and(|endpoint| addresses.any(|address| address.address.parse() == Ok(endpoint.ip())))
 }
 
 /// The Machines of Cluster API.
@@ -49,20 +60,43 @@ impl Machines {
         self.store.get(&reference.within(get_annotation("cluster.x-k8s.io/cluster-namespace")?))
     }
 
-    async fn set_hook(&self, client: &kube::Client, node: &Node, is_held: bool) -> Result<()> {
-        let machine = self
-            .find_machine(node)
-            .filter(|machine| machine.annotations().contains_key(HOOK_ANNOTATION) != is_held);
-        let Some(machine) = machine else { return Ok(()) };
+    /// Returns the deleted Machines that have the hook and belong to none of `nodes`, with the names of their nodes.
+    fn list_orphaned_machines(&self, nodes: &[Arc<Node>]) -> Vec<(String, Arc<DynamicObject>)> {
+        let used_uids: HashSet<_> = nodes.iter().filter_map(|node| self.find_machine(node)?.uid()).collect();
+        let machines = self.store.state().into_iter().filter(|machine| {
+            machine.metadata.deletion_timestamp.is_some()
+                && machine.annotations().contains_key(HOOK_ANNOTATION)
+                && machine.uid().is_none_or(|uid| !used_uids.contains(&uid))
+        });
+        machines.filter_map(|machine| Some((get_machine_node_name(&machine)?.to_owned(), machine))).collect()
+    }
+
+    /// Holds `machine` as that of `held_node`, or releases it. A failure is logged.
+    async fn set_hook(&self, client: &kube::Client, machine: &DynamicObject, held_node: Option<&str>) {
+        let annotations = machine.annotations();
+        if annotations.contains_key(HOOK_ANNOTATION) == held_node.is_some()
+            && annotations.get(NODE_ANNOTATION).map(String::as_str) == held_node
+        {
+            return;
+        }
         let api = Api::<DynamicObject>::namespaced_with(
             client.clone(),
             &machine.namespace().unwrap_or_default(),
             &self.resource,
         );
-        let patch = json!({ "metadata": { "annotations": { HOOK_ANNOTATION: is_held.then_some("voldrain-operator") } } });
-        api.patch(&machine.name_any(), &Default::default(), &Patch::Merge(patch)).await?;
-        Ok(())
+        let owner = held_node.map(|_| "voldrain-operator");
+        let patch =
+            json!({ "metadata": { "annotations": { HOOK_ANNOTATION: owner, NODE_ANNOTATION: held_node } } });
+        if let Err(error) = api.patch(&machine.name_any(), &Default::default(), &Patch::Merge(patch)).await {
+            tracing::warn!(machine = machine.name_any(), "cannot set the Machine's hook: {error:#}");
+        }
     }
+}
+
+fn get_machine_node_name(machine: &DynamicObject) -> Option<&str> {
+    let annotation = machine.annotations().get(NODE_ANNOTATION).map(String::as_str);
+    // Operators before 0.4.0 set only the hook.
+    annotation.or_else(|| machine.data.pointer("/status/nodeRef/name")?.as_str())
 }
 
 impl Guard {
@@ -74,25 +108,32 @@ impl Guard {
     }
 
     pub(super) async fn reconcile_evacuations(&self, storage_nodes: &[api::Node]) -> Result<()> {
+        let nodes = self.nodes.state();
+        let orphaned_machines =
+            self.machines.iter().flat_map(|machines| machines.list_orphaned_machines(&nodes));
+        let deleted_names: HashSet<_> = orphaned_machines.map(|(name, _)| name).collect();
         for storage_node in storage_nodes {
-            if let Err(error) = self.reconcile_evacuation(storage_node).await {
+            let is_machine_deleted = deleted_names.contains(&storage_node.name);
+            if let Err(error) = self.reconcile_evacuation(storage_node, is_machine_deleted).await {
                 tracing::warn!(node = storage_node.name, "cannot reconcile the evacuation: {error:#}");
             }
         }
         Ok(())
     }
 
-    async fn reconcile_evacuation(&self, storage_node: &api::Node) -> Result<()> {
+    async fn reconcile_evacuation(&self, storage_node: &api::Node, is_machine_deleted: bool) -> Result<()> {
         let (voldrain, name) = (&self.operator.voldrain, &storage_node.name);
         let has_label = storage_node.cordon_labels.iter().any(|label| label == CORDON_LABEL);
-        let Some(node) = self.nodes.get(&ObjectRef::new(name)) else {
-            if has_label && is_evacuated(storage_node) && !storage_node.online {
+        let is_leaving = match self.nodes.get(&ObjectRef::new(name)) {
+            Some(node) => self.is_leaving(&node),
+            None if has_label && is_evacuated(storage_node) && !storage_node.online => {
                 voldrain.remove_node(name, &Default::default()).await?;
                 tracing::info!(node = name, "deleted the evacuated node of a machine that is gone");
+                return Ok(());
             }
-            return Ok(());
+            None if is_machine_deleted => true,
+            None => return Ok(()),
         };
-        let is_leaving = self.is_leaving(&node);
         let label_request =
             LabelRequest { nodes: vec![name.clone()], label: CORDON_LABEL.to_owned(), reason: None };
         let evacuate_request = EvacuateRequest { nodes: vec![name.clone()], cancel: !is_leaving };
@@ -110,17 +151,30 @@ impl Guard {
     /// Holds each Machine that has the control store or may have a replica.
     pub(super) async fn reconcile_machine_hooks(&self, storage_nodes: &HashMap<&str, &api::Node>) {
         let Some(machines) = &self.machines else { return };
-        for node in self.nodes.state() {
-            let is_held = match storage_nodes.get(&*node.name_any()) {
-                _ if self.is_store_node(&node) => true,
-                Some(storage_node) => !(self.is_leaving(&node) && is_evacuated(storage_node)),
+        let (client, nodes) = (&self.operator.kubernetes, self.nodes.state());
+        for node in &nodes {
+            let (Some(machine), name) = (machines.find_machine(node), node.name_any()) else { continue };
+            let is_held = match storage_nodes.get(&*name) {
+                _ if self.is_store_node(node) => true,
+                Some(storage_node) => !(self.is_leaving(node) && is_evacuated(storage_node)),
                 // voldrain does not answer, or its store is lost.
-                None if storage_nodes.is_empty() && !self.is_storage_node(&node) => continue,
-                None => self.is_storage_node(&node),
+                None if storage_nodes.is_empty() && !self.is_storage_node(node) => continue,
+                None => self.is_storage_node(node),
             };
-            if let Err(error) = machines.set_hook(&self.operator.kubernetes, &node, is_held).await {
-                tracing::warn!(node = node.name_any(), "cannot set the Machine's hook: {error:#}");
-            }
+            machines.set_hook(client, &machine, is_held.then_some(&name)).await;
+        }
+        for (name, machine) in machines.list_orphaned_machines(&nodes) {
+            let successor =
+                self.nodes.get(&ObjectRef::new(&name)).filter(|node| machines.find_machine(node).is_some());
+            let is_held = match storage_nodes.get(&*name) {
+                _ if self.get_cluster_settings().store_nodes.contains(&name) => true,
+                Some(storage_node) => {
+                    !is_evacuated(storage_node)
+                        && !successor.is_some_and(|node| is_running_on(storage_node, &node))
+                }
+                None => storage_nodes.is_empty(),
+            };
+            machines.set_hook(client, &machine, is_held.then_some(&name)).await;
         }
     }
 }

@@ -88,7 +88,7 @@ fn is_cordoned(node: &Node) -> bool {
         || evacuation::has_deletion_taint(node)
 }
 
-fn get_node_name(pod: &Pod) -> Option<&str> {
+pub fn get_node_name(pod: &Pod) -> Option<&str> {
     pod.spec.as_ref()?.node_name.as_deref()
 }
 

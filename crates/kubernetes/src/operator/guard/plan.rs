@@ -14,7 +14,7 @@ pub const DRAIN_LABEL_PREFIX: &str = "kubectl-drain-";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GuardPhase {
-    /// A disruption budget does not hold such a pod.
+    /// A disruption budget holds such a pod only through the chart's admission policy.
     Pending,
     Running,
     Exited,

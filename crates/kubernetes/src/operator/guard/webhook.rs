@@ -12,6 +12,7 @@ use k8s_openapi::api::policy::v1::Eviction;
 use kube::ResourceExt;
 use kube::core::DynamicObject;
 use kube::core::admission::{AdmissionRequest, AdmissionResponse, AdmissionReview};
+use serde_json::json;
 use voldrain_api::{Blocker, Condition, DrainRequest, ErrorKind};
 
 use super::{DRAIN_LABEL_PREFIX, Guard, ID_LABEL, get_node_name, ignore_repetition, is_cordoned};
@@ -20,6 +21,9 @@ use super::{DRAIN_LABEL_PREFIX, Guard, ID_LABEL, get_node_name, ignore_repetitio
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Shorter than the webhook's timeout in the chart, after which the budget answers without a reason.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(9);
+
+/// Without it, the chart's admission policy refuses the eviction of a guard that its budget does not hold.
+const REVIEWED_ANNOTATION: &str = "voldrain.io/reviewed";
 
 enum Decision {
     Allow,
@@ -123,7 +127,11 @@ async fn review_eviction(
             .await;
     let mut response = AdmissionResponse::from(&request);
     let reason = match decision.map_err(anyhow::Error::from).flatten() {
-        Ok(Decision::Allow) => return Json(response.into_review()),
+        Ok(Decision::Allow) => {
+            let patch = json!([{ "op": "add", "path": "/metadata/annotations", "value": { REVIEWED_ANNOTATION: "true" } }]);
+            let patch = serde_json::from_value(patch).expect("the patch is valid");
+            return Json(response.with_patch(patch).expect("the patch is serializable").into_review());
+        }
         Ok(Decision::Wait(reason)) => reason,
         Err(error) => format!("voldrain cannot confirm that the node is retired: {error:#}"),
     };
@@ -139,7 +147,6 @@ pub fn build_router(guard: Arc<Guard>) -> Router {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
     use voldrain_fuzz::fuzz_text;
 
     use super::*;

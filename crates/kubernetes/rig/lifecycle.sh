@@ -1,0 +1,155 @@
+# shellcheck shell=bash
+# Scenarios in which the release or a machine changes. `authentication` needs a guest-1 that has never had a volume.
+# `outage` loses storage-4, and `uninstallation` must be the last.
+
+# Upgrades the chart, and keeps the values $@ for later scenarios.
+change_values() {
+    VALUES+=("$@")
+    upgrade_chart
+}
+
+# Without its sidecars the driver's pod never becomes ready, so an upgrade leaves its predecessor running.
+delete_previous_driver() {
+    wait_until check_json '.status.observedGeneration == .metadata.generation and .status.updatedReplicas == 1' \
+        kubectl get deployment voldrain-csi-controller
+    kubectl get replicasets "$(select_component csi-controller)" -o json |
+        jq -r '.items | sort_by(.metadata.annotations["deployment.kubernetes.io/revision"] | tonumber) | .[:-1][].metadata.name' |
+        xargs --no-run-if-empty kubectl delete replicaset >/dev/null
+}
+
+wait_until_upgraded() {
+    wait_until check_json '.status.observedGeneration == .metadata.generation and .status.updatedNumberScheduled == 4' \
+        kubectl get daemonset voldrain-storage
+    wait_until check_json 'all(.state == "completed")' run_voldrain rollout status
+    wait_until_schedulable
+}
+
+check_authentication() {
+    change_values --set hosts.authentication=false --set 'hosts.trustedNetworks={192.0.2.0/24}'
+    delete_previous_driver
+    wait_until_upgraded
+    wait_until check_json 'length == 2 and all(.has_secret | not)' run_voldrain get hosts
+    log_step "the secrets were removed"
+    format_claim authentication ext4 64Mi | kubectl apply -f - >/dev/null
+    start_pod writer guest-1 authentication 'while true; do date >/data/time; sync /data/time; touch /tmp/written; sleep 0.2; done'
+    wait_until kubectl exec writer -- test -e /tmp/written
+    change_values --set hosts.authentication=true
+    delete_previous_driver
+    wait_until check_json 'length == 2 and all(.has_secret)' run_voldrain get hosts
+    log_step "the secrets were set under a running pod"
+    # Linux deletes a controller without a secret when it reconnects, which takes a second.
+    sleep 5
+    kubectl exec writer -- sh -ec 'date >/data/last; sync /data/last' || fail "the pod has lost its volume"
+    delete_pod writer
+}
+
+check_read_only() {
+    local plugin write_command='dd if=/dev/zero bs=4096 count=1 oflag=direct conv=notrunc,nocreat status=none of='
+    format_claim raw ext4 8Mi Block | kubectl apply -f - >/dev/null
+    POD_EDIT='s/claimName: raw/&, readOnly: true/' start_pod reader guest-2 raw 'sleep infinity'
+    # The node plugin stands in for a privileged pod, which no device cgroup restricts.
+    plugin=$(find_pod csi-node guest-2)
+    expect_refusal 'not permitted' kubectl exec "$plugin" -c driver -- \
+        sh -c "$write_command\$(echo /var/lib/kubelet/plugins/kubernetes.io/csi/volumeDevices/publish/*/*)"
+    start_pod raw-writer guest-2 raw 'sleep infinity'
+    kubectl exec raw-writer -- sh -c "$write_command/data"
+    delete_pod reader
+    delete_pod raw-writer
+}
+
+check_reinstallation() {
+    local host_nqn request
+    format_claim reinstallation ext4 64Mi | kubectl apply -f - >/dev/null
+    # shellcheck disable=SC2016
+    POD_EDIT='/restartPolicy/s/Never/Always/' start_pod survivor guest-1 reinstallation \
+        'echo start >>/data/starts; sync /data/starts; touch /tmp/start-$(wc -l </data/starts); sleep infinity'
+    wait_until kubectl exec survivor -- test -e /tmp/start-1
+    # A guest's disk is a snapshot, so it returns without its identity.
+    power_off_machine guest-1
+    start_guest guest-1
+
+    log_step "a detachment from a node covers its former machines"
+    host_nqn=$(kubectl get csinode guest-2 -o 'jsonpath={.spec.drivers[0].nodeID}')
+    run_voldrain create volume former --size 8MiB >/dev/null
+    run_voldrain attach former --host "${host_nqn%:*}:$(openssl rand -hex 16)" >/dev/null
+    request=$(run_voldrain get volumes former -o json | jq --arg node_id "$host_nqn" '{volume_id: "former=\(.[0].uuid)", $node_id}')
+    wait_until call_driver_with ControllerUnpublishVolume "$request"
+    check_json '.[0].attachments == []' run_voldrain get volumes former >/dev/null || fail "the former machine is still attached"
+
+    wait_until kubectl exec survivor -- test -e /tmp/start-2
+    log_step "the pod of the reinstalled machine has its volume again"
+    delete_pod survivor
+}
+
+call_driver_with() {
+    call_driver "$1" <<<"$2"
+}
+
+check_rollback() {
+    upgrade_chart --set 'storage.configuration=unknown_key = 1'
+    wait_until check_json 'any(.items[].status.containerStatuses[]?; .name == "node" and .restartCount > 0)' \
+        kubectl get pods "$(select_component storage)"
+    helm rollback voldrain --namespace voldrain >/dev/null
+    wait_until_upgraded
+}
+
+is_operator_ready_on() {
+    check_json "any(.items[]; .spec.nodeName == \"$1\" and .status.containerStatuses[0].ready and (.metadata.deletionTimestamp | not))" \
+        kubectl get pods "$(select_component operator)"
+}
+
+# The operator's machine loses power for good.
+check_outage() {
+    local node=${STORAGE_NODES[-1]} guard
+    create_machine "$node"
+    kubectl label node "$node" role=system >/dev/null
+    kubectl label node system role- >/dev/null
+    kubectl delete pod "$(select_component operator)" >/dev/null
+    wait_until is_operator_ready_on "$node"
+    kubectl label node system role=system >/dev/null
+    power_off_machine "$node"
+    wait_until is_operator_ready_on system
+
+    log_step "an upgrade replaces the operator beside its terminating pod"
+    change_values --set storage.allowScaleDown=false
+    # The new template gives each node a new guard, and this one cannot start.
+    local is_pending=(--field-selector "spec.nodeName=$node,status.phase=Pending" "$(select_component guard)")
+    wait_until check_json '.items | length == 1' kubectl get pods "${is_pending[@]}"
+    guard=$(kubectl get pods "${is_pending[@]}" -o 'jsonpath={.items[0].metadata.name}')
+    wait_until kubectl get pdb "$guard"
+
+    log_step "only the operator allows the eviction of a pending guard"
+    kubectl scale deployment voldrain-operator --replicas 0 >/dev/null
+    wait_until check_json '.items | length == 0' kubectl get pods "$(select_component operator)" --field-selector spec.nodeName=system
+    expect_refusal 'operator does not answer' evict_pod "$guard"
+    kubectl scale deployment voldrain-operator --replicas 1 >/dev/null
+    wait_until evict_pod "$guard" '?dryRun=All'
+
+    log_step "a Machine that is deleted after its Node is evacuated and released"
+    kubectl delete node "$node" >/dev/null
+    kubectl delete machine machine --wait=false >/dev/null
+    wait_until check_json "$HAS_HOOK_FILTER | not" kubectl get machine machine
+    unset 'STORAGE_NODES[-1]'
+    wait_until_schedulable
+    wait_until check_json 'all(.health == "healthy")' run_voldrain get volumes
+}
+
+check_uninstallation() {
+    local host_nqn=nqn.2027-01.test:outside-kubernetes
+    wait_until check_json '.items | length == 0' kubectl get volumeattachments
+    run_voldrain create volume outside --size 8MiB >/dev/null
+    run_voldrain attach outside --host $host_nqn >/dev/null
+    expect_refusal "attached to $host_nqn" helm uninstall voldrain --namespace voldrain --timeout 300s
+    run_voldrain detach outside --host $host_nqn >/dev/null
+    helm uninstall voldrain --namespace voldrain --timeout 300s >/dev/null
+}
+
+# Needs no cluster.
+check_numbers() {
+    local expected
+    helm template voldrain "$REPOSITORY/packaging/helm/voldrain" "${VALUES[@]}" --values - >"$RIG/template.yaml" \
+        <<<'{image: {tag: 20270109}, storageClasses: [{name: fast, parameters: {maxIops: 1000000, maxBandwidth: 200Mi}}]}'
+    for expected in 'voldrain:20270109' '"maxIops": "1000000"' '"maxBandwidth": "200Mi"'; do
+        grep -qF "$expected" "$RIG/template.yaml" || fail "the chart does not render $expected"
+    done
+}
