@@ -6,6 +6,6 @@
 
 **Fix.** On btrfs each call allocates one MiB, and only whole MiBs are punched. In the script, 473 of 640 discarded MiB return, and the store reuses the rest.
 
-**Cost.** On btrfs, the free blocks of partly used MiBs serve only their own shard. Containers that an earlier release allocated keep their large extents until the disk is replaced.
+**Open.** On btrfs, the free blocks of partly used MiBs serve only their own shard. No hole can return them, and the store cannot move blocks. `free_blocks_of_partly_used_extents_serve_another_store_on_btrfs` is expected to fail. Containers that an earlier release allocated keep their large extents until the disk is replaced. Never punching those would strand whole deleted volumes instead.
 
 **Test.** `privileged_btrfs_regains_the_space_of_a_volume_that_was_written_beside_another`.

@@ -161,7 +161,7 @@ impl Directory for MemoryDirectory {
     }
 
     fn can_free_single_blocks(&self) -> bool {
-        true
+        self.0.disk.0.lock().can_free_single_blocks
     }
 
     fn generate_salt(&self) -> u64 {

@@ -102,6 +102,7 @@ impl MemoryDisk {
             capacity_bytes: None,
             is_full: false,
             reserves_whole_allocations: false,
+            can_free_single_blocks: true,
             is_hung: false,
             should_fail_next_flush: false,
             remaining_operation_count: None,
@@ -170,6 +171,11 @@ impl MemoryDisk {
     /// Makes an allocation need free space also for the parts of its range that have space, as on XFS.
     pub fn reserve_whole_allocations(&self) {
         self.0.lock().reserves_whole_allocations = true;
+    }
+
+    /// Makes `Directory::can_free_single_blocks` return false, as on btrfs.
+    pub fn deny_freeing_single_blocks(&self) {
+        self.0.lock().can_free_single_blocks = false;
     }
 
     /// While `is_hung`, no queued request makes progress. Blocking calls are not affected.

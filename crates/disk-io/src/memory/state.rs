@@ -81,6 +81,7 @@ pub(super) struct State {
     pub capacity_bytes: Option<u64>,
     pub is_full: bool,
     pub reserves_whole_allocations: bool,
+    pub can_free_single_blocks: bool,
     pub is_hung: bool,
     pub should_fail_next_flush: bool,
     pub remaining_operation_count: Option<u64>,

@@ -418,6 +418,14 @@ impl FragmentedDisk {
 }
 
 #[test]
+#[should_panic(expected = "the other store waits for space")]
+fn free_blocks_of_partly_used_extents_serve_another_store_on_btrfs() {
+    let mut fixture = FragmentedDisk::new(0);
+    fixture.disk.deny_freeing_single_blocks();
+    assert!((0..55).all(|index| fixture.write_mebibyte(1, index * 256)), "the other store waits for space");
+}
+
+#[test]
 fn free_blocks_of_partly_used_extents_serve_another_store_of_a_full_disk() {
     for seed in 0..4 {
         let mut fixture = FragmentedDisk::new(seed);
