@@ -10,6 +10,6 @@
 
 **Wrong guess.** The first test passed without the fix: Linux 7.3 does not wait for a read within one extent.
 
-**Cost.** One thread for each store, and further wake-ups for each request. Their latency was not measured.
+**Cost.** One thread for each store, and further wake-ups for each request. Their latency is unknown: on a machine with a load average of 57, the `durable_writes` example varied from 0.1 to 4 ms with and without the thread.
 
 **Test.** `privileged_submission_returns_while_the_queue_of_a_hung_device_is_full`.
