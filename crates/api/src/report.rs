@@ -9,6 +9,8 @@ use crate::{Distribution, Event, Rollout};
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ReportQuery {
+    /// Selects among the rollouts that have had this label. Default: the latest.
+    pub started_at_ms: Option<u64>,
     /// Lists only the volume with this name.
     pub volume: Option<String>,
     /// Lists only the volumes with this text in their name, in upper or lower case.

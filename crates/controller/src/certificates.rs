@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use voldrain_api::{Certificate, CertificateKind};
-use voldrain_reconciler::LeaderCredentials;
+use voldrain_reconciler::{LeaderCredentials, RESTART_MARGIN};
 use voldrain_transport::{Credentials, get_unix_time_ms, read_expiry_times};
 
 use crate::{Config, StoreConfig};
@@ -75,9 +75,7 @@ impl OwnCertificates {
     pub fn list_warnings(&self) -> Vec<String> {
         let load_error =
             self.credentials.as_ref().and_then(|credentials| credentials.get_status().load_error);
-        let fault = load_error.map(|error| {
-            format!("the TLS files of controller {} are unusable: {error}", self.controller_name)
-        });
+        let fault = load_error.map(|error| self.describe_file_fault(&error));
         let (certificates, now_ms) = (self.list_certificates(), get_unix_time_ms());
         fault
             .into_iter()
@@ -85,11 +83,33 @@ impl OwnCertificates {
             .collect()
     }
 
+    /// Whether nodes and clients could connect to this controller if it led.
+    pub fn is_usable(&self) -> bool {
+        self.credentials.as_ref().is_none_or(Credentials::is_usable)
+    }
+
+    /// Returns why this controller could not lead for as long as another machine takes to restart.
+    pub fn find_standby_fault(&self) -> Option<String> {
+        let now_ms = get_unix_time_ms();
+        let fault =
+            self.credentials.as_ref().and_then(|credentials| credentials.get_status().find_fault(now_ms));
+        fault.map(|fault| self.describe_file_fault(fault)).or_else(|| {
+            self.list_certificates()
+                .iter()
+                .find_map(|certificate| certificate.describe_expiry(now_ms, RESTART_MARGIN))
+        })
+    }
+
+    fn describe_file_fault(&self, fault: &str) -> String {
+        format!("the TLS files of controller {} are unusable: {fault}", self.controller_name)
+    }
+
     pub fn build_leader_credentials(&self) -> Option<LeaderCredentials> {
         self.credentials.as_ref().map(|credentials| LeaderCredentials {
             controller_name: self.controller_name.clone(),
             status: credentials.get_status(),
             expired_nodes: credentials.list_expired_nodes(),
+            etcd_certificates: self.etcd_certificates.lock().expect("not poisoned").clone(),
         })
     }
 }

@@ -88,13 +88,15 @@ impl Controller {
             (maintenance.clone(), config.leader_timeout * LEADER_TIMEOUTS_PER_MEASUREMENT);
         control_runtime.spawn(async move { monitor.measure_usage_periodically(interval).await });
         let presence = Presence::new(backend.clone(), config.name.clone(), config.leader_timeout);
-        let (own_hosts, own_role) = (list_own_hosts(&config), role.clone());
+        let certificates = OwnCertificates::new(&config, credentials.clone());
+        let (own_hosts, own_role, own_certificates) =
+            (list_own_hosts(&config), role.clone(), certificates.clone());
         control_runtime.spawn(async move {
             let is_standby = || matches!(*own_role.borrow(), Role::Standby { .. });
-            presence.announce_standby(resolve_host_aliases(&own_hosts).await, is_standby).await
+            let find_fault = || own_certificates.find_standby_fault();
+            presence.announce_standby(resolve_host_aliases(&own_hosts).await, is_standby, find_fault).await
         });
         let (name, store_health) = (config.name.clone(), maintenance.subscribe());
-        let certificates = OwnCertificates::new(&config, credentials.clone());
         http_runtime.spawn(certificates.clone().watch_etcd_files());
         http_runtime.spawn(http::serve(
             api_listener,
@@ -189,7 +191,7 @@ impl Supervisor {
         let mut may_resign_at = Instant::now();
         loop {
             let (leadership, records) = tokio::select! {
-                result = self.win_election(&mut standby) => result?,
+                result = self.win_election(&mut standby, may_resign_at) => result?,
                 () = self.wait_for_stop() => return Ok(()),
             };
             let result = tokio::select! {
@@ -208,11 +210,6 @@ impl Supervisor {
                     self.set_role(Role::Unready { reason: error.to_string() });
                     may_resign_at = Instant::now() + RESIGNATION_INTERVAL;
                     _ = timeout(RESIGN_TIMEOUT, leadership.release_leader_key()).await;
-                    // Any standby polls several times before this controller does.
-                    tokio::select! {
-                        () = sleep(self.config.leader_timeout / 2) => {}
-                        () = self.wait_for_stop() => return Ok(()),
-                    }
                 }
                 // etcd still accepts a deletion, which tells the standbys at once.
                 Err(error @ StoreError::Full) => {
@@ -244,8 +241,25 @@ impl Supervisor {
         }
     }
 
-    async fn win_election(&self, standby: &mut Standby) -> Result<(Arc<Leadership>, Records), StoreError> {
+    /// A controller that could not resign again yet lets the others poll several times first. One that no node
+    /// could connect to comes last.
+    fn get_takeover_delay(&self, may_resign_at: Instant) -> Duration {
+        if self.backend.is_shared() && !self.certificates.is_usable() {
+            self.config.leader_timeout
+        } else if Instant::now() < may_resign_at {
+            self.config.leader_timeout / 2
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    async fn win_election(
+        &self,
+        standby: &mut Standby,
+        may_resign_at: Instant,
+    ) -> Result<(Arc<Leadership>, Records), StoreError> {
         loop {
+            standby.takeover_delay = self.get_takeover_delay(may_resign_at);
             match standby.poll_election().await {
                 Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),
                 Ok(Election::Following { leader_name }) => {

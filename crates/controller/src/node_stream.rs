@@ -15,7 +15,8 @@ use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, FramedWrite};
 use voldrain_reconciler::StreamId;
 use voldrain_transport::{
-    Credentials, HANDSHAKE_TIMEOUT, Identity, MessageCodec, Preamble, accept, exchange_preamble,
+    CONTROL_REVOCATION_DELAYS, Credentials, HANDSHAKE_TIMEOUT, Identity, MessageCodec, Preamble, accept,
+    exchange_preamble, wait_for_revocation,
 };
 use voldrain_types::NodeId;
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
@@ -55,6 +56,7 @@ async fn run_stream(
         return Err(io::Error::other(format!("the certificate identifies {identity}, expected a node")));
     }
     let version = exchange_preamble(&mut stream, Preamble::CONTROL).await?;
+    let revocation = wait_for_revocation(&stream, credentials.as_ref(), CONTROL_REVOCATION_DELAYS);
     let (reader, writer) = tokio::io::split(stream);
     let mut source = FramedRead::new(reader, Codec::new(version));
     let mut sink = FramedWrite::new(writer, Codec::new(version));
@@ -90,6 +92,7 @@ async fn run_stream(
     let result = tokio::select! {
         result = receive_messages(source, stream, &leader, &admitted_node) => result,
         result = send_messages(sink, queued_messages, note_admission) => result,
+        error = revocation => Err(error),
         () = async { _ = closed.await; tokio::time::sleep(CLOSE_TIMEOUT).await } => Ok(()),
     };
     leader.send_node_event(stream, NodeEvent::Closed).await;

@@ -86,7 +86,7 @@ export interface Rollout {
   started_at_ms: number;
   runner: { description: string; actor: string; window_ends_at_ms: number | null } | null;
   settings: { command: string | null; check_command: string | null };
-  hold: { volumes: Blocker[] } | null;
+  hold: { volume_count: number; volumes: Blocker[] } | null;
 }
 
 export interface Volume {
@@ -129,6 +129,7 @@ export interface LongWait {
 }
 
 export interface ClusterEvent {
+  sequence: number;
   time_ms: number;
   kind: string;
   actor: string;

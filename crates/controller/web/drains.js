@@ -7,6 +7,7 @@ import {
   createElement,
   createLink,
   createList,
+  createNote,
   createSection,
   createTable,
 } from "./elements.js";
@@ -74,6 +75,20 @@ export function listBlockers(drains, rollouts) {
   });
 }
 
+/**
+ * Includes the volumes that a rollout's hold counts but does not list.
+ * @param {Drain[]} drains
+ * @param {Rollout[]} rollouts
+ */
+export function countBlockers(drains, rollouts) {
+  const holds = rollouts.flatMap((rollout) => (isRolloutFinished(rollout) ? [] : (rollout.hold ?? [])));
+  const unlistedCount = holds.reduce(
+    (sum, hold) => sum + Math.max(0, hold.volume_count - hold.volumes.length),
+    0,
+  );
+  return listBlockers(drains, rollouts).length + unlistedCount;
+}
+
 export async function fetchBlockers() {
   return listBlockers(...(await Promise.all([fetchJson("drains"), fetchJson("rollouts")])));
 }
@@ -90,16 +105,19 @@ export function createBlockerTable(blockers) {
 }
 
 export async function createBlockersPage() {
-  const blockers = await fetchBlockers();
+  /** @type {[Drain[], Rollout[]]} */
+  const [drains, rollouts] = await Promise.all([fetchJson("drains"), fetchJson("rollouts")]);
+  const [blockers, count] = [listBlockers(drains, rollouts), countBlockers(drains, rollouts)];
   const matches = blockers.filter(({ volume, reason, subjects }) =>
     [volume, reason, ...subjects.map(([, name]) => name)].some((text) =>
       containsSearchText(text, getParameter("search")),
     ),
   );
   const { items, toolbar } = selectPage(matches, [createSearchBox("Volume, node or reason")]);
-  const title = `${formatCount(matches.length)} of ${formatCount(blockers.length)}`;
+  const title = `${formatCount(matches.length)} of ${formatCount(count)}`;
   const isFiltered = blockers.length > 0 && matches.length === 0;
   return [
     createSection("blockers", title, toolbar, isFiltered ? "No blocker matches." : createBlockerTable(items)),
+    ...(count > blockers.length ? [createNote("A rollout lists only the first volumes that hold it.")] : []),
   ];
 }

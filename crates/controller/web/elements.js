@@ -1,6 +1,6 @@
 // Builds and updates elements. Strings only ever become text nodes or attribute values, never markup.
 
-import { formatTime } from "./format.js";
+import { escapeDirectionControls, formatTime } from "./format.js";
 
 /** @typedef {Node | string} Child */
 /** @typedef {[title: string, value: Child | null | undefined, isAlarming?: boolean]} Field */
@@ -30,7 +30,9 @@ export function setAttributes(element, attributes) {
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   if (className) element.className = className;
-  element.append(...children);
+  element.append(
+    ...children.map((child) => (typeof child === "string" ? escapeDirectionControls(child) : child)),
+  );
   return element;
 }
 
@@ -61,10 +63,13 @@ export function createList(children) {
  * Returns plain text in a saved report, which has no other pages.
  * @param {"volumes" | "nodes" | "rollouts"} page
  * @param {string} name
+ * @param {string} [query] Begins with `?`.
  */
-export function createLink(page, name) {
+export function createLink(page, name, query = "") {
   if (document.body.dataset.saved) return createElement("span", "", name);
-  return setAttributes(createElement("a", "", name), { href: `#/${page}/${encodeURIComponent(name)}` });
+  return setAttributes(createElement("a", "", name), {
+    href: `#/${page}/${encodeURIComponent(name)}${query}`,
+  });
 }
 
 /** @param {number} timeMs */

@@ -46,7 +46,16 @@ export function formatDuration(microseconds) {
 /** @param {number} bytes */
 export function formatSize(bytes) {
   const exponent = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), SIZE_UNITS.length - 1);
-  return `${QUANTITY_FORMAT.format(bytes / 1024 ** exponent)}\u00a0${SIZE_UNITS[exponent]}`;
+  const size = bytes / 1024 ** exponent;
+  return `${size < 1000 ? QUANTITY_FORMAT.format(size) : formatCount(Math.round(size))}\u00a0${SIZE_UNITS[exponent]}`;
+}
+
+/**
+ * Spells out the characters that would reorder the text around them.
+ * @param {string} text
+ */
+export function escapeDirectionControls(text) {
+  return text.replace(/\p{Bidi_Control}/gu, (control) => `\\u{${control.charCodeAt(0).toString(16)}}`);
 }
 
 /**

@@ -4,17 +4,22 @@
 /** @import { ClusterSummary, ControllerStatus } from "./api.js" */
 import { getRoute, listenToControls } from "./controls.js";
 import { createElement, createWarning, getElement, setAttributes, updateChildren } from "./elements.js";
-import { formatError } from "./format.js";
+import { escapeDirectionControls, formatError } from "./format.js";
 import { findPage } from "./pages.js";
 import { fetchJson, RequestError, watchCluster } from "./requests.js";
 
 const MIN_REFRESH_INTERVAL_MS = 500;
 const RECONNECT_DELAY_MS = 1000;
+const OUTDATED_PREFIX = "The figures below are out of date: ";
 
 /** @type {ClusterSummary | undefined} */
 let summary;
 /** Lets a slow response for an earlier address be ignored. */
 let renderCount = 0;
+/** Whether the open watch stream has delivered `summary`. */
+let isWatching = false;
+/** Lets a slow explanation of a disconnection that has ended be ignored. */
+let liveRenderCount = 0;
 let isRefreshing = false;
 let hasChanged = false;
 
@@ -27,6 +32,7 @@ function sleep(milliseconds) {
 function renderConnection(...explanation) {
   const isLive = explanation.length === 0;
   const badge = getElement("connection");
+  liveRenderCount += Number(isLive);
   badge.textContent = badge.dataset.state = isLive ? "live" : "disconnected";
   getElement("connection-error").hidden = isLive;
   updateChildren(getElement("connection-error"), [...createElement("p", "", ...explanation).childNodes]);
@@ -35,13 +41,24 @@ function renderConnection(...explanation) {
 
 /** @param {unknown} error */
 async function renderDisconnection(error) {
+  const prefix = summary ? OUTDATED_PREFIX : "";
+  const explanation = `${prefix}${formatError(error)}. Retrying.`;
+  // A frozen controller lets the request below time out too.
+  if (getElement("connection-error").hidden) renderConnection(explanation);
+  const previousCount = liveRenderCount;
   /** @type {ControllerStatus | undefined} */
   const status = await fetchJson("status").catch(() => undefined);
-  const prefix = summary ? "The figures below are out of date: " : "";
-  if (!status?.leader_url) return renderConnection(`${prefix}${formatError(error)}. Retrying.`);
+  if (previousCount !== liveRenderCount) return;
+  if (!status?.leader_url) return renderConnection(explanation);
   const link = createElement("a", "", `Open this page on the leader, ${status.leader_name}`);
   setAttributes(link, { href: `${status.leader_url}/${location.hash}` });
   renderConnection(`${prefix}${status.name} is a standby. `, link);
+}
+
+/** @param {string} title */
+function renderTitle(title) {
+  getElement("title").textContent = escapeDirectionControls(title);
+  document.title = `${escapeDirectionControls(title)} · voldrain`;
 }
 
 async function renderPage() {
@@ -52,6 +69,7 @@ async function renderPage() {
   try {
     const page = findPage(getRoute());
     title = page.title;
+    renderTitle(title);
     content = await page.createContent(summary);
   } catch (error) {
     const isAddressError = error instanceof URIError || (error instanceof RequestError && error.isPermanent);
@@ -59,10 +77,9 @@ async function renderPage() {
     content = [createWarning(formatError(error))];
   }
   if (renderNumber !== renderCount) return;
-  getElement("title").textContent = title;
-  document.title = `${title} · voldrain`;
+  renderTitle(title);
   updateChildren(getElement("content"), content);
-  renderConnection();
+  if (isWatching) renderConnection();
 }
 
 async function requestRefresh() {
@@ -80,6 +97,7 @@ async function requestRefresh() {
 /** @param {ClusterSummary} newSummary */
 function handleSummary(newSummary) {
   summary = newSummary;
+  isWatching = true;
   getElement("leader").textContent = `leader ${summary.leader} · version ${summary.software_version}`;
   const warnings = [...(summary.store_rollback ? [summary.store_rollback] : []), ...summary.warnings];
   updateChildren(
@@ -112,7 +130,9 @@ async function followCluster() {
     visibility = new AbortController();
     if (!document.hidden) {
       await watchCluster(handleSummary, visibility.signal).catch(async (error) => {
+        isWatching = false;
         if (!visibility.signal.aborted) await renderDisconnection(error);
+        else if (summary) renderConnection(`${OUTDATED_PREFIX}this tab was hidden. Reconnecting.`);
       });
     }
     await sleep(RECONNECT_DELAY_MS);

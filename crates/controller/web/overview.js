@@ -1,7 +1,7 @@
 // The first page: the cluster's counts, its maintenance, the fleet and the latest events.
 
 /** @import { ClusterEvent, ClusterSummary, Drain, Page, Rollout, StorageNode } from "./api.js" */
-import { createBlockerTable, createDrainTable, listBlockers } from "./drains.js";
+import { countBlockers, createBlockerTable, createDrainTable, listBlockers } from "./drains.js";
 import { createElement, createFields, createNote, createSection, setAttributes } from "./elements.js";
 import { createEventTable } from "./events.js";
 import { formatCount } from "./format.js";
@@ -15,8 +15,11 @@ const MAX_NODE_COUNT = 10_000;
 const EVENT_COUNT = 10;
 const BLOCKER_COUNT = 5;
 
-/** @param {ClusterSummary} summary */
-function createCards({ volumes, ...summary }) {
+/**
+ * @param {ClusterSummary} summary
+ * @param {number} blockerCount
+ */
+function createCards({ volumes, ...summary }, blockerCount) {
   const cards = createFields("cards", [
     ["Nodes online", `${formatCount(summary.online_node_count)} / ${formatCount(summary.node_count)}`],
     ["Volumes", formatCount(volumes.total)],
@@ -24,7 +27,7 @@ function createCards({ volumes, ...summary }) {
     ["Unavailable", formatCount(volumes.unavailable), volumes.unavailable > 0],
     ["Replicas out of sync", formatCount(summary.out_of_sync_replica_count)],
     ["Moves pending", formatCount(summary.pending_move_count)],
-    ["Blockers", formatCount(summary.blocker_count), summary.blocker_count > 0],
+    ["Blockers", formatCount(blockerCount), blockerCount > 0],
   ]);
   return setAttributes(cards, { id: "summary" });
 }
@@ -52,9 +55,12 @@ function createRolloutSection(rollouts) {
 function createBlockerSection(drains, rollouts) {
   const blockers = listBlockers(drains, rollouts);
   if (blockers.length === 0) return [];
-  const link = setAttributes(createElement("a", "", `All ${formatCount(blockers.length)} blockers`), {
-    href: "#/blockers",
-  });
+  const link = setAttributes(
+    createElement("a", "", `All ${formatCount(countBlockers(drains, rollouts))} blockers`),
+    {
+      href: "#/blockers",
+    },
+  );
   const more = blockers.length > BLOCKER_COUNT ? [createElement("p", "", link)] : [];
   return [
     createSection("blockers", "Blockers", createBlockerTable(blockers.slice(0, BLOCKER_COUNT)), ...more),
@@ -85,7 +91,7 @@ export async function createOverviewPage(summary) {
     ),
   ];
   return [
-    createCards(summary),
+    createCards(summary, countBlockers(drains, rollouts)),
     setAttributes(createElement("div", "columns", createRolloutSection(rollouts), drainSection), {
       id: "maintenance",
     }),

@@ -4,7 +4,7 @@
 
 const REQUEST_TIMEOUT_MS = 10_000;
 /** The controller sends a line at least every 5 s. */
-const WATCH_TIMEOUT_MS = 15_000;
+const WATCH_TIMEOUT_MS = 10_000;
 
 const CACHE_LIFETIME_MS = 5000;
 
@@ -57,12 +57,13 @@ export async function fetchReport(rollout, parameters) {
     return cachedReport.report;
   }
   /** @type {RolloutReport | null} */
-  const report = await fetchJson(`rollouts/${encodeURIComponent(rollout.label)}/report`, parameters).catch(
-    (error) => {
-      if (error instanceof RequestError && error.isPermanent) return null;
-      throw error;
-    },
-  );
+  const report = await fetchJson(`rollouts/${encodeURIComponent(rollout.label)}/report`, {
+    ...parameters,
+    started_at_ms: String(rollout.started_at_ms),
+  }).catch((error) => {
+    if (error instanceof RequestError && error.isPermanent) return null;
+    throw error;
+  });
   cachedReport = { key, expiresAtMs: Date.now() + CACHE_LIFETIME_MS, report };
   return report;
 }

@@ -59,6 +59,22 @@ function createWaitTable(waits) {
   return createTable(["Ended", "Wait", "For"], rows, "None that this leader knows of.");
 }
 
+/**
+ * Returns the latest event of volume `name` that has one of `kinds`.
+ * @param {string} name
+ * @param {string[]} kinds
+ */
+async function fetchLastEvent(name, kinds) {
+  /** @type {Page<ClusterEvent>[]} */
+  const pages = await Promise.all(
+    kinds.map((kind) => fetchJson("events", { volume: name, kind, last: "1" })),
+  );
+  return pages
+    .flatMap((page) => page.items)
+    .sort((left, right) => left.sequence - right.sequence)
+    .at(-1);
+}
+
 /** @param {string} name */
 export async function createVolumePage(name) {
   const path = `volumes/${encodeURIComponent(name)}`;
@@ -71,9 +87,15 @@ export async function createVolumePage(name) {
     fetchJson("drains"),
     fetchJson("rollouts"),
   ]);
-  const rolloutSection = await createRolloutSection(name, rollouts.at(-1));
+  // What precedes a deletion belongs to an earlier volume with this name.
+  const [deletion, lastMove] = await Promise.all([
+    fetchLastEvent(name, ["delete"]),
+    fetchLastEvent(name, MOVE_KINDS),
+  ]);
+  const isOwnEvent = (/** @type {ClusterEvent} */ event) => event.sequence > (deletion?.sequence ?? 0);
+  const rollout = rollouts.slice(-1).find((rollout) => rollout.started_at_ms > (deletion?.time_ms ?? 0));
+  const rolloutSection = await createRolloutSection(name, rollout);
   const blockers = listBlockers(drains, rollouts).filter((blocker) => blocker.volume === name);
-  const lastMove = events.items.findLast((event) => MOVE_KINDS.includes(event.kind));
   const hosts = volume.attachments.map((attachment) => createElement("div", "", attachment.host_nqn));
   const fields = createFields("fields", [
     ["Health", createHealthBadges(volume, blockers)],
@@ -83,7 +105,9 @@ export async function createVolumePage(name) {
     ["Target", createTarget(volume)],
     [
       "Last move",
-      lastMove && createElement("span", "", createTime(lastMove.time_ms), `: ${describeEvent(lastMove)}`),
+      lastMove && isOwnEvent(lastMove)
+        ? createElement("span", "", createTime(lastMove.time_ms), `: ${describeEvent(lastMove)}`)
+        : null,
     ],
     [
       "Load",
@@ -98,6 +122,6 @@ export async function createVolumePage(name) {
     createSection("replicas", "Replicas", createReplicaTable(volume, activity)),
     ...rolloutSection,
     createSection("long-waits", "Waits of 100 ms or more", createWaitTable(waits)),
-    createSection("events", "Events", createEventTable(events.items.toReversed())),
+    createSection("events", "Events", createEventTable(events.items.filter(isOwnEvent).toReversed())),
   ];
 }

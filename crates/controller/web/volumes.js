@@ -57,10 +57,14 @@ function createVolumeCells(volume, blockers) {
 /**
  * @param {string} nodeName Empty for all nodes.
  * @param {BlockerGroup[]} blockers
+ * @param {string[]} cursors Those of each page from the second to the current one. A volume's name has no comma.
+ * @returns {Promise<HTMLElement[]>}
  */
-export async function createVolumeListing(nodeName, blockers) {
-  // The cursor of each page from the second to the current one. A volume's name has no comma.
-  const cursors = getParameter("after").split(",").filter(Boolean);
+export async function createVolumeListing(
+  nodeName,
+  blockers,
+  cursors = getParameter("after").split(",").filter(Boolean),
+) {
   /** @type {Page<Volume>} */
   const page = await fetchJson("volumes", {
     search: getParameter("search"),
@@ -69,6 +73,9 @@ export async function createVolumeListing(nodeName, blockers) {
     after: cursors.at(-1) ?? "",
     limit: String(PAGE_SIZE),
   });
+  // The listing has shrunk.
+  if (page.items.length === 0 && cursors.length > 0)
+    return createVolumeListing(nodeName, blockers, cursors.slice(0, -1));
   const health = createSelect("health", "Health", [
     ["", "any health"],
     ...HEALTHS.map((value) => /** @type {[string, string]} */ ([value, value])),

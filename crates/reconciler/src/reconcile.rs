@@ -68,6 +68,13 @@ impl Reconciler {
         is_leader_isolated(&self.cluster)
     }
 
+    /// Whether most nodes have never connected to this leader, and a standby could take over.
+    pub fn is_unreached_beside_standby(&self) -> bool {
+        let nodes = &self.cluster.nodes;
+        let missing_count = nodes.values().filter(|node| !node.observed.has_joined).count();
+        missing_count > nodes.len() / 2 && !self.rollouts.measurements.is_only_controller
+    }
+
     /// Returns the latest time at which to call `process` and `poll_transaction` again.
     pub fn get_next_deadline(&self) -> Timestamp {
         let cluster = &self.cluster;

@@ -10,11 +10,14 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, SanType,
 };
+use rustls::pki_types::ServerName;
 
 use crate::{Identity, IdentityError, TlsFiles};
 
 /// Certificates are backdated by this much, so that a machine with a slow clock accepts them.
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(3600);
+/// Holds a CA's certificate while its key is being written.
+const PENDING_CERTIFICATE_FILE_NAME: &str = "ca.crt.pending";
 const MAX_VALIDITY: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +26,8 @@ pub enum AuthorityError {
     File { path: PathBuf, error: io::Error },
     #[error("validity must be between 1 second and 100 years, got {} seconds", .0.as_secs())]
     Validity(Duration),
+    #[error("{0:?} is neither a DNS name nor an IP address")]
+    HostName(String),
     #[error("{} is not the key of the CA certificate beside it", .0.display())]
     KeyMismatch(PathBuf),
     #[error(
@@ -81,8 +86,25 @@ impl CertificateAuthority {
     }
 
     pub fn save(&self, directory: &Path) -> Result<(), AuthorityError> {
+        save_file(&directory.join(PENDING_CERTIFICATE_FILE_NAME), &self.certificate_pem, 0o644)?;
         save_file(&directory.join(Self::KEY_FILE_NAME), &self.issuer.key().serialize_pem(), 0o600)?;
-        save_file(&directory.join(Self::CERTIFICATE_FILE_NAME), &self.certificate_pem, 0o644)
+        Self::complete_save(directory)
+    }
+
+    /// Gives the key in `directory` the certificate that [`Self::save`] wrote before it.
+    pub(crate) fn complete_save(directory: &Path) -> Result<(), AuthorityError> {
+        let [pending_path, key_path, path] =
+            [PENDING_CERTIFICATE_FILE_NAME, Self::KEY_FILE_NAME, Self::CERTIFICATE_FILE_NAME]
+                .map(|name| directory.join(name));
+        if !pending_path.exists()
+            || extract_public_key(&read_file(&pending_path)?)?
+                != KeyPair::from_pem(&read_file(&key_path)?)?.public_key_raw()
+        {
+            return Err(AuthorityError::KeyWithoutCertificate(key_path));
+        }
+        fs::rename(pending_path, &path)
+            .and_then(|()| fs::File::open(directory.join("."))?.sync_all())
+            .map_err(|error| AuthorityError::File { path, error })
     }
 
     /// Issues a certificate with a new key. `host_names` are DNS names or IP addresses for clients
@@ -132,6 +154,13 @@ pub fn check_validity(validity: Duration) -> Result<(), AuthorityError> {
     Ok(())
 }
 
+/// Accepts an IP address, or a DNS name whose first label may be `*`.
+pub fn parse_host_name(text: &str) -> Result<String, AuthorityError> {
+    ServerName::try_from(text.strip_prefix("*.").unwrap_or(text))
+        .map(|_| text.to_owned())
+        .map_err(|_| AuthorityError::HostName(text.to_owned()))
+}
+
 fn build_parameters(common_name: &str, validity: Duration) -> Result<CertificateParams, AuthorityError> {
     check_validity(validity)?;
     let now = SystemTime::now();
@@ -158,7 +187,24 @@ pub(crate) fn read_file(path: &Path) -> Result<String, AuthorityError> {
 
 pub(crate) fn save_file(path: &Path, contents: &str, mode: u32) -> Result<(), AuthorityError> {
     write_file_atomically(path, contents.as_bytes(), mode)
+        .and_then(|()| remove_temporary_files(&std::path::absolute(path)?))
         .map_err(|error| AuthorityError::File { path: path.to_owned(), error })
+}
+
+fn build_temporary_prefix(path: &Path) -> String {
+    format!(".{}.tmp", path.file_name().unwrap_or_default().display())
+}
+
+/// Removes what interrupted writes of `path` have left, which may be private keys.
+fn remove_temporary_files(path: &Path) -> io::Result<()> {
+    let prefix = build_temporary_prefix(path);
+    for entry in fs::read_dir(path.parent().ok_or(io::ErrorKind::IsADirectory)?)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(&prefix) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 /// Replaces `path` atomically and durably with a file of the Unix permissions `mode`, creating its directory.
@@ -166,7 +212,7 @@ pub fn write_file_atomically(path: &Path, contents: &[u8], mode: u32) -> io::Res
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     fs::create_dir_all(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    let mut file = tempfile::NamedTempFile::with_prefix_in(build_temporary_prefix(&path), directory)?;
     file.write_all(contents)?;
     file.as_file().set_permissions(Permissions::from_mode(mode))?;
     file.as_file().sync_all()?;

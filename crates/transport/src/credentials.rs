@@ -1,7 +1,7 @@
 //! A process's certificate, key and trusted CAs, reloaded when their files change.
 //!
 //! Every rustls configuration built here uses the current material at each handshake, so callers
-//! build one once and keep it. Established connections are not affected by a reload. Session
+//! build one once and keep it. A reload closes no connection by itself. Session
 //! resumption is off, because it would admit a peer whose CA has since been removed.
 
 use std::collections::BTreeMap;
@@ -19,9 +19,10 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use voldrain_types::control::CredentialStatus;
+use tokio::sync::watch;
+use voldrain_types::control::{Authority, CredentialStatus};
 
-use crate::expiry::{ExpiredNodes, get_expiry_ms, inspect_chain};
+use crate::expiry::{ExpiredNodes, get_expiry_ms, get_unix_time_ms, inspect_chain};
 use crate::verifier::{CertificateResolver, ClientVerifier, ServerVerifier};
 use crate::{Identity, TlsFiles};
 
@@ -35,6 +36,8 @@ pub enum CredentialsError {
     Invalid { path: PathBuf, reason: String },
     #[error("the certificate identifies {actual}, expected {expected}")]
     UnexpectedIdentity { expected: Identity, actual: Identity },
+    #[error("{0}")]
+    Unusable(&'static str),
     #[error("cannot start the certificate reload thread: {0}")]
     ReloadThread(io::Error),
 }
@@ -55,6 +58,21 @@ pub(crate) struct Material {
     pub certified_key: Arc<CertifiedKey>,
     pub roots: Arc<RootCertStore>,
     pub client_verifier: Arc<dyn ClientCertVerifier>,
+    authorities: Vec<CertificateDer<'static>>,
+    /// When the first of `authorities` expires.
+    authority_expires_at_ms: u64,
+}
+
+impl Material {
+    /// Returns why a peer with the same `ca.crt` would refuse this certificate at the Unix time `now_ms`.
+    fn find_fault(&self, now_ms: u64) -> Option<&'static str> {
+        let is_expired = |expires_at_ms: u64| expires_at_ms / 1000 < now_ms / 1000;
+        let status = &self.status;
+        let is_issuer_expired = status.issuer.as_ref().is_some_and(|issuer| is_expired(issuer.expires_at_ms));
+        (status.find_fault(now_ms))
+            .or(is_expired(status.expires_at_ms).then_some("its certificate has expired"))
+            .or(is_issuer_expired.then_some("the CA of its certificate has expired"))
+    }
 }
 
 #[derive(Debug)]
@@ -65,11 +83,41 @@ pub(crate) struct SharedState {
     files: TlsFiles,
     /// Why the latest reload left `material` as it was.
     load_error: ArcSwapOption<String>,
+    /// Counts the reloads that have removed a CA and kept another, as the last step of a rotation does.
+    pub revocation_count: watch::Sender<u64>,
+}
+
+impl SharedState {
+    /// Returns the trusted CA that issued `chain`, whether or not either has expired.
+    pub fn find_issuer(&self, chain: &[CertificateDer<'_>]) -> Option<Authority> {
+        inspect_chain(chain, &self.material.load().authorities, &self.provider).ok()?.issuer
+    }
+
+    /// Refuses a chain whose CA has expired. rustls does not check the validity of a trust anchor.
+    pub fn check_issuer_expiry(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        let is_expired = |expires_at_ms: u64| expires_at_ms / 1000 < now.as_secs();
+        if is_expired(self.material.load().authority_expires_at_ms)
+            && let Some(issuer) =
+                self.find_issuer(&[std::slice::from_ref(certificate), intermediates].concat())
+            && is_expired(issuer.expires_at_ms)
+        {
+            return Err(rustls::Error::General(format!(
+                "the CA certificate {:?} has expired; replace it with `voldrain certificate rotate-ca`",
+                issuer.subject
+            )));
+        }
+        Ok(())
+    }
 }
 
 /// A cheaply cloned handle. A background thread reloads the files until the last handle is dropped.
 #[derive(Clone, Debug)]
-pub struct Credentials(Arc<SharedState>);
+pub struct Credentials(pub(crate) Arc<SharedState>);
 
 impl Credentials {
     pub fn load(files: &TlsFiles) -> Result<Self, CredentialsError> {
@@ -91,6 +139,7 @@ impl Credentials {
             expired_nodes: ExpiredNodes::default(),
             files: files.clone(),
             load_error: ArcSwapOption::empty(),
+            revocation_count: watch::Sender::new(0),
         });
         let weak_state = Arc::downgrade(&state);
         thread::Builder::new()
@@ -117,6 +166,11 @@ impl Credentials {
         CredentialStatus { load_error, ..self.0.material.load().status.clone() }
     }
 
+    /// Whether peers with the same `ca.crt` accept this certificate now.
+    pub fn is_usable(&self) -> bool {
+        self.0.material.load().find_fault(get_unix_time_ms()).is_none()
+    }
+
     /// Returns the nodes that this server keeps refusing for their expired certificates, with the Unix times
     /// of the expiry in milliseconds.
     pub fn list_expired_nodes(&self) -> BTreeMap<String, u64> {
@@ -132,7 +186,10 @@ impl Credentials {
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
             let verifier = self.0.material.load().client_verifier.clone();
-            if let Err(error) = verifier.verify_client_cert(certificate, intermediates, UnixTime::now()) {
+            let result = verifier.verify_client_cert(certificate, intermediates, UnixTime::now());
+            if let Err(error) =
+                result.and(self.0.check_issuer_expiry(certificate, intermediates, UnixTime::now()))
+            {
                 return error;
             }
         }
@@ -196,7 +253,11 @@ impl FileContents {
     fn parse(&self, files: &TlsFiles, provider: &Arc<CryptoProvider>) -> Result<Material, CredentialsError> {
         let mut roots = RootCertStore::empty();
         let authorities = parse_certificates(&self.ca, &files.ca_file)?;
+        let mut authority_expires_at_ms = u64::MAX;
         for certificate in &authorities {
+            let expires_at_ms =
+                get_expiry_ms(certificate).map_err(|error| build_invalid_error(&files.ca_file, error))?;
+            authority_expires_at_ms = authority_expires_at_ms.min(expires_at_ms);
             roots.add(certificate.clone()).map_err(|error| build_invalid_error(&files.ca_file, error))?;
         }
         let roots = Arc::new(roots);
@@ -213,7 +274,15 @@ impl FileContents {
             .map_err(|_| build_invalid_error(&files.key_file, "no PEM private key found"))?;
         let certified_key = CertifiedKey::from_der(chain, key, provider)
             .map_err(|error| build_invalid_error(&files.key_file, error))?;
-        Ok(Material { identity, status, certified_key: Arc::new(certified_key), roots, client_verifier })
+        Ok(Material {
+            identity,
+            status,
+            certified_key: Arc::new(certified_key),
+            roots,
+            client_verifier,
+            authorities,
+            authority_expires_at_ms,
+        })
     }
 }
 
@@ -247,7 +316,8 @@ fn build_invalid_error(path: &Path, reason: impl ToString) -> CredentialsError {
     CredentialsError::Invalid { path: path.to_owned(), reason: reason.to_string() }
 }
 
-/// Files that are unreadable, mismatched or issued for another identity leave the current material in use.
+/// Files that are unreadable, mismatched or issued for another identity leave the current material in use. So
+/// does a certificate that peers would refuse, unless they would refuse the current one too.
 fn watch_files(state: &Weak<SharedState>, mut loaded_contents: FileContents) {
     loop {
         thread::sleep(RELOAD_INTERVAL);
@@ -269,8 +339,19 @@ fn reload_if_changed(
     let contents = FileContents::read(&state.files)?;
     if contents != *loaded_contents {
         let material = contents.parse(&state.files, &state.provider)?;
-        check_identity(&state.material.load().identity, material.identity.clone())?;
+        let (current, now_ms) = (state.material.load_full(), get_unix_time_ms());
+        check_identity(&current.identity, material.identity.clone())?;
+        if let Some(fault) = material.find_fault(now_ms).filter(|_| current.find_fault(now_ms).is_none()) {
+            return Err(CredentialsError::Unusable(fault));
+        }
+        // Files that keep no CA may be those of another cluster. Closing every link would hide that mistake.
+        let previous_keys = &current.status.trusted_keys;
+        let kept_count =
+            previous_keys.iter().filter(|key| material.status.trusted_keys.contains(key)).count();
         state.material.store(Arc::new(material));
+        if (1..previous_keys.len()).contains(&kept_count) {
+            state.revocation_count.send_modify(|count| *count += 1);
+        }
         *loaded_contents = contents;
         tracing::info!("reloaded the TLS credentials");
     }

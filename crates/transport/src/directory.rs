@@ -57,11 +57,11 @@ impl CertificateDirectory {
         if get_authority_certificate_path(&self.path).exists() {
             return Ok(false);
         }
-        let key_path = self.path.join(CertificateAuthority::KEY_FILE_NAME);
-        if key_path.exists() {
-            return Err(AuthorityError::KeyWithoutCertificate(key_path));
+        if self.path.join(CertificateAuthority::KEY_FILE_NAME).exists() {
+            CertificateAuthority::complete_save(&self.path)?;
+        } else {
+            CertificateAuthority::generate(AUTHORITY_VALIDITY)?.save(&self.path)?;
         }
-        CertificateAuthority::generate(AUTHORITY_VALIDITY)?.save(&self.path)?;
         Ok(true)
     }
 

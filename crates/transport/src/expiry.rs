@@ -34,7 +34,7 @@ pub(crate) fn get_expiry_ms(certificate: &CertificateDer<'_>) -> Result<u64, X50
 
 /// Describes `chain`, which begins with its holder's certificate, as a holder of `authorities` sees it.
 pub(crate) fn inspect_chain(
-    chain: &[CertificateDer<'static>],
+    chain: &[CertificateDer<'_>],
     authorities: &[CertificateDer<'static>],
     provider: &Arc<CryptoProvider>,
 ) -> Result<CredentialStatus, X509Error> {

@@ -15,12 +15,14 @@ mod host_aliases;
 mod identity;
 mod logging;
 mod preamble;
+mod revocation;
 mod stream;
 mod tls_files;
 mod verifier;
 
 pub use authority::{
-    AuthorityError, CertificateAuthority, IssuedCertificate, check_validity, write_file_atomically,
+    AuthorityError, CertificateAuthority, IssuedCertificate, check_validity, parse_host_name,
+    write_file_atomically,
 };
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
 pub use credentials::{ClientAuthentication, Credentials, CredentialsError, read_expiry_times};
@@ -31,5 +33,6 @@ pub use host_aliases::resolve_host_aliases;
 pub use identity::{Identity, IdentityError, get_peer_identity};
 pub use logging::{LogFormat, initialize_logging};
 pub use preamble::{PREAMBLE_BYTES, Preamble, PreambleError, Protocol, exchange_preamble};
+pub use revocation::{CONTROL_REVOCATION_DELAYS, LINK_REVOCATION_DELAYS, wait_for_revocation};
 pub use stream::{HANDSHAKE_TIMEOUT, Stream, UnprotectedListener, accept, check_listen_address, connect};
 pub use tls_files::TlsFiles;

@@ -95,6 +95,7 @@ impl ServerCertVerifier for ServerVerifier {
             }
             None => error,
         })?;
+        self.state.check_issuer_expiry(certificate, intermediates, now)?;
         let actual = parse_identity(certificate)?;
         if actual != self.expected_server {
             let expected = &self.expected_server;
@@ -132,6 +133,7 @@ impl ClientCertVerifier for ClientVerifier {
         let expired_nodes = &self.state.expired_nodes;
         match result.as_ref().map_err(find_expiry_time) {
             Ok(_) => {
+                self.state.check_issuer_expiry(certificate, intermediates, now)?;
                 if let Identity::Node(name) = parse_identity(certificate)? {
                     expired_nodes.record_success(&name);
                 }

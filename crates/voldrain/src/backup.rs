@@ -73,7 +73,7 @@ fn is_standard_output(path: &Path) -> bool {
 /// Writes into a pipe or a device, and replaces a regular file.
 fn write_backup(path: &Path, contents: &[u8]) -> std::io::Result<()> {
     if !path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
-        return replace_file(path, contents);
+        return replace_file(&follow_links(path)?, contents);
     }
     let mut file = File::options().write(true).open(path)?;
     file.write_all(contents)?;
@@ -81,6 +81,16 @@ fn write_backup(path: &Path, contents: &[u8]) -> std::io::Result<()> {
         // Pipes and character devices cannot be synchronized.
         Err(error) if error.kind() == std::io::ErrorKind::InvalidInput => Ok(()),
         result => result,
+    }
+}
+
+/// Returns the file to which `path` leads. Unlike `canonicalize`, it also follows a link to a file yet to be created.
+fn follow_links(path: &Path) -> std::io::Result<PathBuf> {
+    match (path.metadata(), path.read_link()) {
+        // This includes a cycle of links.
+        (Err(error), _) if error.kind() != std::io::ErrorKind::NotFound => Err(error),
+        (_, Ok(target)) => follow_links(&path.with_file_name("").join(target)),
+        (_, Err(_)) => Ok(path.to_owned()),
     }
 }
 

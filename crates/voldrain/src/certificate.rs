@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use serde::Serialize;
-use voldrain_transport::{CertificateDirectory, Identity, check_validity};
+use voldrain_transport::{CertificateDirectory, Identity, check_validity, parse_host_name};
 
 use crate::context::Context;
 use crate::output::{format_list, print_message};
@@ -58,7 +58,7 @@ pub enum CertificateCommand {
         #[arg(value_name = "IDENTITY", required = true)]
         identities: Vec<Identity>,
         /// A DNS name or IP address for browsers and Prometheus to verify. May be repeated
-        #[arg(long = "host-name", value_name = "HOST", value_delimiter = ',')]
+        #[arg(long = "host-name", value_name = "HOST", value_delimiter = ',', value_parser = parse_host_name)]
         host_names: Vec<String>,
         /// Replace existing certificates and their keys
         #[arg(long)]

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use voldrain_api::{Distribution, EventQuery};
+use voldrain_api::{ClientError, Distribution, EventQuery};
 
 use crate::context::Context;
 use crate::output::{format_boolean, format_fields, format_list, format_section, format_size, format_time};
@@ -74,7 +74,9 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
     let volume = client.get_volume(&name).await?;
     let activity = client.get_volume_activity(&name).await?;
     let query = EventQuery { volume: Some(name), last: Some(RECENT_EVENT_COUNT), ..EventQuery::default() };
-    let events = client.list_events(&query).await?;
+    let mut events = client.list_events(&query).await?;
+    // The events up to a deletion are those of an earlier volume with this name.
+    events.drain(..events.iter().rposition(|event| event.kind == "delete").map_or(0, |index| index + 1));
     context.output.print(&json!({ "volume": volume, "activity": activity, "events": events }), || {
         let fields = [
             ("Name", volume.name),
@@ -113,9 +115,13 @@ pub async fn describe_cluster(context: &Context) -> Result<()> {
     let (summary, controllers) = tokio::join!(client.get_cluster(), client.get_statuses());
     let mut summary = summary?;
     // The leader knows neither the standbys' certificates nor this client's.
-    summary.add_warnings(
-        controllers.into_iter().flat_map(|(_, status)| status).flat_map(|status| status.warnings),
-    );
+    summary.add_warnings(controllers.into_iter().flat_map(|(endpoint, status)| match status {
+        Ok(status) => status.warnings,
+        Err(ClientError::Unreachable(cause)) => {
+            vec![format!("cannot reach the controller at {endpoint}: {cause}")]
+        }
+        Err(error) => vec![format!("cannot read the status of the controller at {endpoint}: {error}")],
+    }));
     summary.add_warnings(client.list_certificate_warnings());
     context.output.print(&summary, || {
         let counts = summary.volumes;

@@ -52,9 +52,12 @@ impl ReportArgs {
             if context.output == OutputFormat::Json { ReportFormat::Json } else { ReportFormat::Summary };
         let format = self.format.unwrap_or(default_format);
         let limit = (format == ReportFormat::Summary).then_some(SUMMARY_VOLUME_COUNT);
-        let report =
-            fetch_report(client, &self.label, &ReportQuery { volume: None, search: self.search, limit })
-                .await?;
+        let report = fetch_report(
+            client,
+            &self.label,
+            &ReportQuery { search: self.search, limit, ..Default::default() },
+        )
+        .await?;
         match format {
             ReportFormat::Summary => OutputFormat::Table.print(&report, || format_summary(&report)),
             ReportFormat::Json => OutputFormat::Json.print(&report, String::new),

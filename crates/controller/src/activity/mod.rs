@@ -98,6 +98,14 @@ impl ActivityStore {
         }
     }
 
+    /// Keeps the waits of a deleted volume from another of its name. A node may report some after the deletion.
+    pub fn observe_events(&self, events: &[voldrain_api::Event]) {
+        let events = events.iter().filter(|event| matches!(event.kind.as_str(), "create" | "delete"));
+        for name in events.filter_map(|event| event.volume.as_ref()) {
+            self.waits.lock().expect("no holder of the lock panics").remove_volume(name);
+        }
+    }
+
     /// Returns the `limit` longest waits that match `query`. Those behind a rate limit come last.
     pub async fn list_long_waits(
         self: Arc<Self>,

@@ -64,6 +64,10 @@ impl WaitHistory {
         }
     }
 
+    pub fn remove_volume(&mut self, name: &str) {
+        self.volumes.remove(name);
+    }
+
     /// A target cannot tell a node that does not run from its link or its disk, but that node reports its pauses.
     fn refine_source(&self, wait: &LongWait) -> WaitSource {
         let (time, WaitSource { cause, node }) = (get_time_range(wait), wait.source);

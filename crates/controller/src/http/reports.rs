@@ -22,7 +22,19 @@ async fn get_rollout_report(
     Name(label): Name,
     Parameters(query): Parameters<ReportQuery>,
 ) -> Result<impl IntoResponse, HttpError> {
-    let rollout = access.leader.read_state(move |state| state.reconciler.get_rollout(&label)).await?;
+    let started_at_ms = query.started_at_ms;
+    let rollout = (access.leader)
+        .read_state(move |state| {
+            let Some(time_ms) = started_at_ms else { return state.reconciler.get_rollout(&label) };
+            let mut rollouts = state.reconciler.list_rollouts().into_iter();
+            rollouts.rfind(|rollout| rollout.label == label && rollout.started_at_ms == time_ms).ok_or_else(
+                || {
+                    let message = format!("no rollout {label} has started_at_ms {time_ms}");
+                    voldrain_api::ApiError::new(voldrain_api::ErrorKind::NotFound, message)
+                },
+            )
+        })
+        .await?;
     let body = access.leader.get_reports().encode_report(rollout, query).await?;
     // The report of a leader whose last commit failed has changes that the store lacks.
     access.leader.read_state(|_| Ok(())).await?;

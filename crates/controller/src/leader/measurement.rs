@@ -10,7 +10,7 @@ use voldrain_transport::resolve_host_aliases;
 
 use super::handle::Request;
 use crate::activity::ActivityStore;
-use crate::store::{Backend, Presence, Quorum};
+use crate::store::{Backend, Presence, Quorum, Registration};
 use crate::{Config, StoreConfig};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -62,7 +62,13 @@ pub async fn send_measurements(
         loop {
             let ((own_hosts, etcd_hosts), standbys) = (aliases.borrow().clone(), standbys.borrow().clone());
             let quorum = *quorums.borrow();
+            let standby_faults =
+                standbys.iter().filter_map(|standby: &Registration| standby.fault.clone()).collect();
+            let standbys = Vec::from_iter(
+                standbys.into_iter().filter(|standby| standby.fault.is_none()).map(|standby| standby.hosts),
+            );
             let measurements = FleetMeasurements {
+                standby_faults,
                 control_plane_hosts: [own_hosts, standbys.concat()].concat(),
                 etcd_hosts,
                 is_only_controller: standbys.is_empty(),

@@ -11,12 +11,15 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// The process is short of CPU if its timers are late for most of this many consecutive periods. One pause is
 /// only one period, and the work of the reconciler, which has its own thread, delays no timer.
 const LATE_PERIOD_COUNT: u32 = 6;
+/// Nodes that are running find a new leader well within this time.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns why another controller should lead.
 pub async fn wait_for_own_fault(leader: &LeaderHandle) -> &'static str {
     tokio::select! {
         () = wait_for_cpu_shortage() => "it is short of CPU",
         () = wait_for_isolation(leader) => "most nodes are out of contact with it",
+        () = wait_for_missing_nodes(leader) => "most nodes have not connected to it",
     }
 }
 
@@ -56,6 +59,18 @@ async fn wait_for_cpu_shortage() {
 
 async fn wait_for_isolation(leader: &LeaderHandle) {
     while !leader.read_state(|state| Ok(state.reconciler.is_isolated())).await.unwrap_or(false) {
+        sleep(PERIOD).await;
+    }
+}
+
+/// The nodes may also be down, so this needs a standby that could do better.
+async fn wait_for_missing_nodes(leader: &LeaderHandle) {
+    sleep(CONNECTION_TIMEOUT).await;
+    while !leader
+        .read_state(|state| Ok(state.reconciler.is_unreached_beside_standby()))
+        .await
+        .unwrap_or(false)
+    {
         sleep(PERIOD).await;
     }
 }

@@ -78,6 +78,7 @@ impl Reports {
         transaction: &Transaction,
         mut writes: Vec<Write>,
     ) -> Result<(), StoreError> {
+        self.activity.observe_events(&transaction.events);
         let mut recorder = self.lock_recorder().await;
         let now_ms = get_unix_time_ms();
         recorder.observe_transaction(now_ms, transaction, |node| self.activity.get_silence(node));

@@ -19,13 +19,15 @@ use super::layout::STANDBYS_KEY;
 const MAX_REGISTRATION_COUNT: usize = 16;
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 
-#[derive(Clone)]
-struct Registration {
+#[derive(Clone, PartialEq)]
+pub struct Registration {
     name: String,
     /// Chosen at random by each process. Its heartbeats use it as their term.
     id: u64,
     /// The names and addresses of its machine.
-    hosts: Vec<String>,
+    pub hosts: Vec<String>,
+    /// Why it could not lead.
+    pub fault: Option<String>,
 }
 
 #[derive(Default)]
@@ -42,6 +44,7 @@ define_schema! {
         1 => name: String,
         2 => id: u64,
         3 => hosts: Vec<String>,
+        4 => fault: Option<String>,
     }
 }
 
@@ -67,12 +70,19 @@ impl Presence {
     }
 
     /// Writes heartbeats for the machine `hosts` whenever `is_standby` returns true.
-    pub async fn announce_standby(&self, hosts: Vec<String>, is_standby: impl Fn() -> bool) -> Infallible {
-        let registration = Registration { name: self.name.clone(), id: rand::random(), hosts };
+    pub async fn announce_standby(
+        &self,
+        hosts: Vec<String>,
+        is_standby: impl Fn() -> bool,
+        find_fault: impl Fn() -> Option<String>,
+    ) -> Infallible {
+        let mut registration =
+            Registration { name: self.name.clone(), id: rand::random(), hosts, fault: None };
         let mut number = 0;
         loop {
             if is_standby() {
                 number += 1;
+                registration.fault = find_fault();
                 if let Err(error) = self.write_heartbeat(&registration, number).await {
                     tracing::debug!(%error, "cannot announce this standby");
                 }
@@ -84,7 +94,7 @@ impl Presence {
     /// Registers first if necessary. A registration that loses a race is repeated with the next heartbeat.
     async fn write_heartbeat(&self, registration: &Registration, number: u64) -> Result<(), StoreError> {
         let (mut registry, condition) = self.read_registry().await?;
-        if registry.standbys.iter().all(|standby| standby.id != registration.id) {
+        if !registry.standbys.contains(registration) {
             registry.standbys.retain(|standby| standby.name != registration.name);
             registry.standbys.insert(0, registration.clone());
             registry.standbys.truncate(MAX_REGISTRATION_COUNT);
@@ -96,26 +106,28 @@ impl Presence {
         self.store.backend.write_heartbeat(registration.id, number).await
     }
 
-    /// Keeps `live_standbys` at the hosts of each other controller whose heartbeat changes.
-    pub async fn watch_standbys(&self, live_standbys: &watch::Sender<Vec<Vec<String>>>) -> Infallible {
-        // By registration: its hosts, its latest heartbeat, and when that was seen to change.
-        let mut standbys = HashMap::<u64, (Vec<String>, Heartbeat, Option<Instant>)>::new();
+    /// Keeps `live_standbys` at the registration of each other controller whose heartbeat changes.
+    pub async fn watch_standbys(&self, live_standbys: &watch::Sender<Vec<Registration>>) -> Infallible {
+        // By id: the registration, its latest heartbeat, and when that was seen to change.
+        let mut standbys = HashMap::<u64, (Registration, Heartbeat, Option<Instant>)>::new();
         while self.store.backend.is_shared() {
             if let Ok(Ok(heartbeats)) = timeout(self.leader_timeout, self.read_heartbeats()).await {
                 let previous = std::mem::take(&mut standbys);
-                for (Registration { id, hosts, .. }, heartbeat) in heartbeats {
-                    let changed_at = previous.get(&id).and_then(|(_, previous_heartbeat, changed_at)| {
-                        // An expired heartbeat has changed too.
-                        let is_new = heartbeat != *previous_heartbeat && heartbeat != Heartbeat::default();
-                        if is_new { Some(Instant::now()) } else { *changed_at }
-                    });
-                    standbys.insert(id, (hosts, heartbeat, changed_at));
+                for (standby, heartbeat) in heartbeats {
+                    let changed_at =
+                        previous.get(&standby.id).and_then(|(_, previous_heartbeat, changed_at)| {
+                            // An expired heartbeat has changed too.
+                            let is_new =
+                                heartbeat != *previous_heartbeat && heartbeat != Heartbeat::default();
+                            if is_new { Some(Instant::now()) } else { *changed_at }
+                        });
+                    standbys.insert(standby.id, (standby, heartbeat, changed_at));
                 }
             }
             let live = (standbys.values()).filter(|(_, _, changed_at)| {
                 changed_at.is_some_and(|time| time.elapsed() < self.leader_timeout)
             });
-            live_standbys.send_replace(live.map(|(hosts, ..)| hosts.clone()).collect());
+            live_standbys.send_replace(live.map(|(standby, ..)| standby.clone()).collect());
             sleep(self.leader_timeout / HEARTBEATS_PER_TIMEOUT).await;
         }
         std::future::pending().await

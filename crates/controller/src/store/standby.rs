@@ -45,6 +45,8 @@ pub struct Standby {
     has_seen_live_leader: bool,
     /// Takes over from a live leader, once.
     pub should_depose_leader: bool,
+    /// Passes before each attempt to take over, so that any other standby is first.
+    pub takeover_delay: Duration,
     /// The latest observation, and since when all observations have succeeded and equalled it.
     unchanged_since: Option<(Observation, Instant)>,
     mirror: Option<(Head, Records)>,
@@ -63,6 +65,7 @@ impl Standby {
             is_first_observation: true,
             has_seen_live_leader: false,
             should_depose_leader: false,
+            takeover_delay: Duration::ZERO,
             unchanged_since: None,
             mirror: None,
         }
@@ -94,6 +97,10 @@ impl Standby {
         let leader_name = leader.map_or("", |(_, name)| name).to_owned();
         self.update_mirror(observation.head).await?;
         let takeover = if is_leader_gone || is_leader_silent || self.should_depose_leader {
+            // The takeover is conditional on `observation`, so it fails if another has happened meanwhile.
+            if !self.takeover_delay.is_zero() {
+                tokio::time::sleep(self.takeover_delay).await;
+            }
             self.take_over(&observation).await
         } else {
             Ok(None)

@@ -11,6 +11,7 @@ use voldrain_api::*;
 use voldrain_controller::Settings;
 use voldrain_transport::{CertificateAuthority, Credentials, Identity};
 use voldrain_types::control::{ControllerMessage, NodeMessage};
+use voldrain_types::{DiskGeneration, DiskOrigin, GenerationToken};
 
 use crate::api::{JSON_TYPE, build_label_request};
 use crate::support::emulated_node::{EmulatedNode, build_hello, open_stream};
@@ -214,4 +215,37 @@ async fn volumes_role_grows_and_attaches_by_manifest_but_changes_no_setting() {
         }
         cluster.build_client("admin/operator").apply(&request).await.unwrap();
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a process without the disk of node-0 has taken its place")]
+async fn certificate_of_another_node_cannot_replace_an_offline_node() {
+    let cluster = SecureCluster::start().await;
+    let (address, client) = (cluster.controller.node_address, cluster.build_client("admin/operator"));
+    let hello = build_hello("node-0");
+    let mut stream =
+        open_stream(address, Some(&cluster.load_credentials("node/node-0")), hello.clone()).await.unwrap();
+    assert!(matches!(stream.try_next().await, Ok(Some(ControllerMessage::Snapshot { .. }))));
+    drop(stream);
+    wait_until("node-0 to go offline", async || {
+        (!client.get_node("node-0").await.unwrap().online).then_some(())
+    })
+    .await;
+
+    // It knows the disk's id, which `get nodes` shows, but not its token.
+    let mut forged = build_hello("node-1");
+    let disk = &mut forged.disks[0];
+    disk.id = hello.disks[0].id;
+    disk.tokens = vec![GenerationToken(2)];
+    disk.origin = DiskOrigin::Joined {
+        cluster: client.get_cluster().await.unwrap().cluster_id,
+        generation: DiskGeneration(9),
+    };
+    let mut stream =
+        open_stream(address, Some(&cluster.load_credentials("node/node-1")), forged).await.unwrap();
+    _ = stream.try_next().await;
+    assert!(
+        client.get_node("node-0").await.is_ok(),
+        "a process without the disk of node-0 has taken its place"
+    );
 }

@@ -9,12 +9,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::either::Either;
 use uuid::Uuid;
 use voldrain_replication::{LinkKey, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use voldrain_schema::Schema;
-use voldrain_transport::{HANDSHAKE_TIMEOUT, Identity, Preamble, Protocol, Stream};
+use voldrain_transport::{
+    HANDSHAKE_TIMEOUT, Identity, LINK_REVOCATION_DELAYS, Preamble, Protocol, Stream, wait_for_revocation,
+};
 use voldrain_types::NodeId;
 
 use super::listeners::{enable_keepalive, log_connection_error};
@@ -99,7 +102,7 @@ async fn open_link(node: &Node, key: LinkKey) -> Result<Box<Socket>> {
     let version = voldrain_transport::exchange_preamble(&mut stream, PREAMBLE).await?;
     write_message(&mut stream, schema::LinkHello::encode_value(&hello)).await?;
     match schema::LinkVerdict::decode_value(&*read_message(&mut stream).await?).context(MALFORMED_MESSAGE)? {
-        LinkVerdict::Accepted => finish_link(stream, version, key.node),
+        LinkVerdict::Accepted => finish_link(node, stream, version, key.node),
         LinkVerdict::Refused { reason } => bail!("refused: {reason}"),
     }
 }
@@ -121,7 +124,7 @@ pub(super) async fn accept_link(node: &Node, socket: TcpStream) -> Result<()> {
     result?;
     node.shards.get_shard(hello.shard_index).send(ShardMessage::InboundLink {
         source: hello.source,
-        socket: finish_link(stream, version, hello.source)?,
+        socket: finish_link(node, stream, version, hello.source)?,
     });
     Ok(())
 }
@@ -163,12 +166,26 @@ fn check_hello(
     }
 }
 
-fn finish_link(stream: Stream, version: u16, peer: NodeId) -> Result<Box<Socket>> {
+fn finish_link(node: &Node, stream: Stream, version: u16, peer: NodeId) -> Result<Box<Socket>> {
     enable_keepalive(match &stream {
         Either::Left(socket) => socket,
         Either::Right(stream) => stream.get_ref().0,
     })?;
+    let revocation = wait_for_revocation(&stream, node.credentials.as_ref(), LINK_REVOCATION_DELAYS);
     let mut socket = Socket::from_stream(stream)?;
+    if node.credentials.is_some() {
+        let (mut sender, receiver) = oneshot::channel();
+        socket.revocation = Some(receiver);
+        tokio::spawn(async move {
+            tokio::select! {
+                error = revocation => {
+                    tracing::info!(%peer, %error, "closing a link");
+                    _ = sender.send(error);
+                }
+                () = sender.closed() => {}
+            }
+        });
+    }
     socket.link_version = Some(version);
     socket.link_peer = Some(peer);
     Ok(Box::new(socket))

@@ -8,7 +8,7 @@ use futures::{SinkExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, spawn_local};
 use voldrain_node_core::StreamId;
-use voldrain_transport::{Identity, MessageStream};
+use voldrain_transport::{CONTROL_REVOCATION_DELAYS, Identity, MessageStream, wait_for_revocation};
 use voldrain_types::control::{ControllerMessage, Endpoint, NodeMessage};
 
 use super::Node;
@@ -53,6 +53,7 @@ async fn run_stream(
     // After a TLS handshake the controller leads, and a reset may hide its alert about this node's certificate.
     let mut stream: MessageStream<ControllerMessage, NodeMessage> =
         if credentials.is_some() { stream? } else { stream.map_err(explain_early_close)? };
+    let revocation = wait_for_revocation(stream.get_ref(), credentials, CONTROL_REVOCATION_DELAYS);
     let mut hello = node.update_core(|core, _| core.handle_connected(id));
     if let NodeMessage::Hello(hello) = &mut hello {
         hello.secret_keys = node.secret_keys.list_keys();
@@ -78,6 +79,7 @@ async fn run_stream(
         biased;
         result = receive_messages => result,
         result = send_messages => result,
+        error = revocation => Err(error.into()),
     }
 }
 

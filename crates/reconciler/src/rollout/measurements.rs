@@ -16,6 +16,8 @@ pub struct FleetMeasurements {
     pub slow_volumes: Vec<SlowVolume>,
     /// The names and addresses of the leader and of the standbys that are alive.
     pub control_plane_hosts: Vec<String>,
+    /// Why running standbys could not lead. Those count as absent in the other fields.
+    pub standby_faults: Vec<String>,
     pub etcd_hosts: Vec<String>,
     /// No standby is known to be alive.
     pub is_only_controller: bool,

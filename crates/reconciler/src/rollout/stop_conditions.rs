@@ -47,7 +47,9 @@ impl Pass<'_> {
                     RolloutStep::Draining | RolloutStep::Ready => true,
                     _ => false,
                 };
-                let rejoin_risk = is_due.then(|| describe_rejoin_risk(self.cluster, entry.node)).flatten();
+                let rejoin_risk = is_due
+                    .then(|| describe_rejoin_risk(self.cluster, self.measurements, entry.node))
+                    .flatten();
                 Some((entry.node, rejoin_risk.or_else(|| self.find_stop_condition(entry.node))?))
             },
         )

@@ -69,7 +69,10 @@ impl Reconciler {
             };
             result.at_risk.push(Blocker { volume: record.name.clone(), reason: reason.to_owned(), message });
         }
-        result.rejoin_risks = nodes.iter().filter_map(|&id| describe_rejoin_risk(cluster, id)).collect();
+        result.rejoin_risks = nodes
+            .iter()
+            .filter_map(|&id| describe_rejoin_risk(cluster, &self.rollouts.measurements, id))
+            .collect();
         result.control_plane_risk = self.rollouts.measurements.describe_control_plane_risk(
             cluster,
             nodes,

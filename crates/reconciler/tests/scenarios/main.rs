@@ -2,6 +2,7 @@
 
 mod access;
 mod blockers;
+mod certificates;
 mod commands;
 mod deletions;
 mod disks;

@@ -25,6 +25,15 @@ pub struct Authority {
 }
 
 impl CredentialStatus {
+    /// Returns why a peer with the same `ca.crt` would refuse the certificate at `now_ms`, its expiry aside.
+    pub fn find_fault(&self, now_ms: u64) -> Option<&'static str> {
+        if self.valid_from_ms > now_ms {
+            Some("its certificate is not valid yet")
+        } else {
+            self.issuer.is_none().then_some("its certificate is not from a CA in its ca.crt")
+        }
+    }
+
     /// Whether this process would accept the certificate of `peer`, its expiry aside.
     pub fn trusts_issuer_of(&self, peer: &Self) -> bool {
         peer.issuer.as_ref().is_none_or(|issuer| self.trusted_keys.contains(&issuer.public_key))

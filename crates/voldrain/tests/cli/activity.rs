@@ -244,3 +244,29 @@ async fn every_dashboard_query_has_a_result_in_prometheus() {
     run_with_stalling_node(&workspace, "node-2", check_queries).await;
     workspace.finish_load(load).await;
 }
+
+#[tokio::test]
+async fn volume_has_no_load_without_its_nodes_and_its_successor_has_no_history() {
+    let workspace = Workspace::with_cluster("--nodes 3").await;
+    workspace.create_volumes(1).await;
+    let describe = async || workspace.get_json("describe volume volume-0").await;
+    let load = workspace.start_load().await;
+    wait_until("the volume has a load", async || describe().await["volume"]["load_iops"] != 0).await;
+    workspace.run_ok("cluster kill --dir cluster node-0 node-1 node-2").await;
+    wait_until("the volume has no load", async || describe().await["volume"]["load_iops"] == 0).await;
+    wait_until("the volume is unavailable", async || describe().await["volume"]["health"] == "unavailable")
+        .await;
+    workspace.run_ok("cluster start --dir cluster node-0 node-1 node-2").await;
+    wait_until("the outage is a long wait", async || {
+        describe().await["activity"]["long_waits"][0].is_object()
+    })
+    .await;
+    workspace.finish_load(load).await;
+
+    workspace.run_ok("delete volume volume-0 --force").await;
+    workspace.run_ok("create volume volume-0 --size 1MiB").await;
+    let description = describe().await;
+    assert_eq!(description["events"][0]["kind"], "create");
+    assert!(!description["events"].to_string().contains("deleted"), "{description}");
+    assert!(description["activity"]["long_waits"][0].is_null(), "{description}");
+}

@@ -1,6 +1,6 @@
 //! Certificates that are about to expire, have expired or would not load.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use voldrain_api::{CertificateKind, ClientConfig, TlsFiles};
 use voldrain_transport::{CertificateAuthority, Identity};
@@ -11,31 +11,43 @@ const DAY: Duration = Duration::from_secs(86_400);
 const ROLLOUT: &str = "rollout run --label patch --wave-size 1 --exec \
     'echo {node} >>started; voldrain cluster stop --dir cluster {node}; voldrain cluster start --dir cluster {node}'";
 
-async fn renew_certificates(workspace: &Workspace, identities: &str, validity: &str) {
+pub async fn renew_certificates(workspace: &Workspace, identities: &str, validity: &str) {
     workspace
         .run_ok(&format!("certificate issue --dir cluster/tls --renew --valid-for {validity} {identities}"))
         .await;
 }
 
-async fn get_warnings(workspace: &Workspace) -> String {
+pub async fn get_warnings(workspace: &Workspace) -> String {
     workspace.get_json("status").await["warnings"].to_string()
 }
 
-async fn wait_for_warning(workspace: &Workspace, fragment: &str) {
+pub async fn wait_for_warning(workspace: &Workspace, fragment: &str) {
     wait_until(&format!("status warns of {fragment:?}"), async || {
         get_warnings(workspace).await.contains(fragment)
     })
     .await;
 }
 
-async fn wait_for_no_warning(workspace: &Workspace) {
+pub async fn wait_for_no_warning(workspace: &Workspace) {
     wait_until("status has no warning", async || get_warnings(workspace).await == "[]").await;
 }
 
-async fn wait_for_status_error(workspace: &Workspace, fragment: &str) {
-    wait_until(&format!("status fails with {fragment:?}"), async || {
-        let outcome = workspace.run("status").await;
-        outcome.exit_code == Some(1) && outcome.stderr.contains(fragment)
+/// Issues short-lived certificates until `has_expired`. A daemon ignores one that expires before it is read.
+pub async fn expire_certificates(
+    workspace: &Workspace,
+    directory: &str,
+    identities: &str,
+    has_expired: impl AsyncFn() -> bool,
+) {
+    let mut renew_at = Instant::now();
+    wait_until(&format!("the certificates of {identities} have expired"), async || {
+        if Instant::now() >= renew_at {
+            workspace
+                .run_ok(&format!("certificate issue --dir {directory} --renew --valid-for 3s {identities}"))
+                .await;
+            renew_at = Instant::now() + Duration::from_secs(8);
+        }
+        has_expired().await
     })
     .await;
 }
@@ -98,8 +110,10 @@ async fn status_names_a_ca_that_expires_once() {
 async fn node_with_an_expired_certificate_is_not_rebooted() {
     let workspace = Workspace::with_cluster("--nodes 4 --tls").await;
     workspace.create_volumes(8).await;
-    renew_certificates(&workspace, "node/node-1", "1s").await;
-    wait_for_warning(&workspace, "the certificate of node node-1 expired at").await;
+    expire_certificates(&workspace, "cluster/tls", "node/node-1", async || {
+        get_warnings(&workspace).await.contains("the certificate of node node-1 expired at")
+    })
+    .await;
     // The peers of node-1 could not open their links with it again.
     for node in ["node-1", "node-0"] {
         let outcome = workspace.run(&format!("ok-to-stop {node}")).await.expect_exit_code(3);
@@ -148,8 +162,7 @@ async fn node_is_judged_by_the_files_that_it_would_load() {
 async fn status_names_the_expired_certificates_that_keep_nodes_from_a_new_leader() {
     let workspace = Workspace::with_cluster("--nodes 3 --tls").await;
     workspace.create_volumes(3).await;
-    renew_certificates(&workspace, "node/node-0 node/node-1 node/node-2", "1s").await;
-    wait_until("all have expired", async || {
+    expire_certificates(&workspace, "cluster/tls", "node/node-0 node/node-1 node/node-2", async || {
         get_warnings(&workspace).await.matches("expired at").count() == 3
     })
     .await;
@@ -171,8 +184,12 @@ async fn status_names_the_expired_certificates_that_keep_nodes_from_a_new_leader
 async fn status_names_an_expired_certificate_of_the_client_or_the_controller() {
     let workspace = Workspace::with_cluster("--nodes 1 --tls").await;
     for (identity, subject) in [("admin/local", "client admin/local"), ("controller", "controller")] {
-        renew_certificates(&workspace, identity, "1s").await;
-        wait_for_status_error(&workspace, &format!("the certificate of {subject} expired at")).await;
+        expire_certificates(&workspace, "cluster/tls", identity, async || {
+            let outcome = workspace.run("status").await;
+            outcome.exit_code == Some(1)
+                && outcome.stderr.contains(&format!("the certificate of {subject} expired at"))
+        })
+        .await;
         renew_certificates(&workspace, identity, "365d").await;
     }
 }

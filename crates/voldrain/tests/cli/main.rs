@@ -6,6 +6,7 @@ mod audit_log;
 mod backup;
 mod bad_input;
 mod certificate_expiry;
+mod certificate_faults;
 mod cluster;
 mod diagnostics;
 mod drain;
