@@ -1,4 +1,4 @@
-//! Where each acknowledged write exists. Whatever gives up a disk asks this module.
+//! Where each acknowledged write exists. `state/copies.rs` decides which members count.
 //!
 //! A member holds the writes that were acknowledged while it was required, and a full one all earlier writes too.
 

@@ -44,11 +44,12 @@ pub fn are_records_saved(cluster: &ClusterState, revision: StoreRevision) -> boo
     count_saves(cluster, revision) >= candidates.take(QUORUM_SIZE).count()
 }
 
-/// Whether only the store has the shared records of `revision`, although the cluster's nodes all save records.
-pub fn is_only_in_store(cluster: &ClusterState, revision: StoreRevision) -> bool {
-    count_saves(cluster, revision) == 0
-        && !cluster.nodes.is_empty()
-        && cluster.nodes.values().all(|node| node.has_feature(Feature::SavedRecords))
+/// Whether the loss of one machine with the store could lose the shared records of `revision`, although the cluster's
+/// nodes all save records.
+pub fn lacks_quorum(cluster: &ClusterState, revision: StoreRevision) -> bool {
+    let nodes = cluster.nodes.values().filter(|node| !node.record.disks.is_lost());
+    count_saves(cluster, revision) < nodes.clone().take(QUORUM_SIZE).count()
+        && nodes.into_iter().all(|node| node.has_feature(Feature::SavedRecords))
 }
 
 fn choose_holders(cluster: &ClusterState) -> Vec<NodeId> {

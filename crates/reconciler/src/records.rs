@@ -145,7 +145,7 @@ pub struct HostRecord {
     pub secret_revision: StoreRevision,
     /// `secret` is `HostSecret::create_lost`, which its encrypted form does not show.
     pub is_secret_lost: bool,
-    /// Namespace identifiers are assigned round-robin after this one, to delay their reuse.
+    /// Namespace identifiers are assigned in ascending order after this one, and never reused.
     pub last_nsid: u32,
     /// The one machine or program that may connect. `None` until the first one has.
     pub initiator: Option<voldrain_types::Initiator>,

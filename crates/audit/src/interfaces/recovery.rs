@@ -6,7 +6,7 @@ use serde_json::json;
 use super::local_cluster::{LocalCluster, expect_equal, expect_text, wait_until};
 use crate::api::get_text;
 
-/// `recover volume` releases one volume, and `delete node --force` all that wait for the node.
+/// `recover volume` releases one volume, and `replace node --accept-data-loss` all that wait for the node.
 pub async fn check_forced_end_of_rollback_wait(cluster: &mut LocalCluster) -> Result<()> {
     cluster.start_with_policy("--nodes 5", "").await?;
     cluster
@@ -37,5 +37,7 @@ pub async fn check_forced_end_of_rollback_wait(cluster: &mut LocalCluster) -> Re
     expect_equal("the other volume's health", &volume["health"], "unavailable")?;
     expect_text("the other volume's message", get_text(&volume["message"]), "node-2")?;
     cluster.expect_exit(3, "voldrain delete node node-2").await?;
-    cluster.run("voldrain delete node node-2 --force; voldrain wait").await.map(drop)
+    cluster.expect_exit(3, "voldrain delete node node-2 --force").await?;
+    cluster.expect_exit(3, "voldrain replace node node-2").await?;
+    cluster.run("voldrain replace node node-2 --accept-data-loss; voldrain wait").await.map(drop)
 }

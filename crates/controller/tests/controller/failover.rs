@@ -49,12 +49,19 @@ impl ReplicatedCluster {
     }
 }
 
+/// Node 1 gets no replica.
+async fn create_volumes_beside_empty_node(client: &Client) {
+    let request = LabelRequest { nodes: vec!["node-1".to_owned()], label: "empty".to_owned(), reason: None };
+    client.cordon(&request).await.unwrap();
+    create_volumes(client, 20).await;
+}
+
 #[tokio::test]
 async fn drain_finishes_after_a_restart_without_another_command() {
     let cluster = TestCluster::start(5).await;
-    create_volumes(&cluster.client, 20).await;
-    // No destination reads anything. Node 0 saves the label, which the reply needs.
-    cluster.nodes[1..].iter().for_each(|node| node.set_stalled(true));
+    create_volumes_beside_empty_node(&cluster.client).await;
+    // No destination reads anything. Nodes 0 and 1 save the label, which the reply needs.
+    cluster.nodes[2..].iter().for_each(|node| node.set_stalled(true));
     let drains = cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
     assert_eq!(drains[0].state, NodeState::Draining);
     let events = cluster.client.list_events(&EventQuery::default()).await.unwrap();
@@ -69,9 +76,9 @@ async fn drain_finishes_after_a_restart_without_another_command() {
 #[ignore = "needs etcd"]
 async fn standby_finishes_the_drain_of_a_killed_leader() {
     let mut cluster = ReplicatedCluster::start(Duration::from_secs(2)).await;
-    create_volumes(&cluster.client, 20).await;
-    // No destination reads anything. Node 0 saves the label, which the reply needs.
-    cluster.nodes[1..].iter().for_each(|node| node.set_stalled(true));
+    create_volumes_beside_empty_node(&cluster.client).await;
+    // No destination reads anything. Nodes 0 and 1 save the label, which the reply needs.
+    cluster.nodes[2..].iter().for_each(|node| node.set_stalled(true));
     cluster.client.drain(&build_drain_request("node-0")).await.unwrap();
     drop(cluster.remove_leader().await);
     cluster.nodes.iter().for_each(|node| node.set_stalled(false));

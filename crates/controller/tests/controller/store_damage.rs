@@ -156,3 +156,20 @@ async fn damaged_file_never_loses_or_changes_a_committed_record() {
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a copy that overlaps commits is refused")]
+async fn copy_of_the_embedded_store_that_overlaps_commits_is_restorable() {
+    let (original, copy) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let backend: Arc<dyn Backend> = Arc::new(EmbeddedBackend::open(original.path()).unwrap());
+    let (leader, _) = win_election(&mut build_standby(&backend, "first")).await;
+    let read_file = || fs::read(original.path().join("store.redb")).unwrap();
+    // A sequential copy reads the header first.
+    let mut bytes = read_file()[..REDB_HEADER_BYTES].to_vec();
+    for index in 0..100 {
+        leader.commit_writes(vec![build_put(&format!("volume/{index}"), "value")]).await.unwrap();
+    }
+    bytes.extend_from_slice(&read_file()[REDB_HEADER_BYTES..]);
+    fs::write(copy.path().join("store.redb"), bytes).unwrap();
+    assert!(EmbeddedBackend::open(copy.path()).is_ok(), "a copy that overlaps commits is refused");
+}

@@ -11,7 +11,8 @@ use voldrain_types::{
     VolumeRecord,
 };
 
-use super::hosts::{check_host_count, register_host};
+use super::guards::check_host_confirmed;
+use super::hosts::{check_free_nsids, check_host_count, register_host};
 use super::rate_limits::{describe_rate_limits, merge_rate_limits};
 use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};
@@ -64,7 +65,10 @@ pub fn apply_volumes(
         })
         .collect();
     let mut steps = steps?;
-    claims.attachment_counts.keys().try_for_each(|nqn| super::recover::check_host_confirmed(cluster, nqn))?;
+    for (nqn, &volume_count) in &claims.attachment_counts {
+        check_host_confirmed(cluster, nqn)?;
+        check_free_nsids(cluster, nqn, volume_count)?;
+    }
     let new_hosts =
         claims.attachment_counts.keys().filter(|nqn| !cluster.index.host_names.contains_key(**nqn));
     check_host_count(cluster, new_hosts.count())?;
@@ -378,7 +382,7 @@ fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &V
             continue;
         }
         let host = register_host(cluster, nqn);
-        let nsid = cluster.hosts[&host].find_free_nsid();
+        let nsid = cluster.hosts[&host].iter_free_nsids().next().expect("check_free_nsids has counted them");
         cluster.update_host(host, Priority::Command, |record| record.last_nsid = nsid);
         cluster.update_volume(id, Priority::Command, |record| {
             record.attachments.push(Attachment { host, nsid })

@@ -18,6 +18,19 @@ pub fn check_host_count(cluster: &ClusterState, new_count: usize) -> Result<(), 
         .map_err(|error| ApiError::new(error.kind, format!("{error}; {HOST_DELETION_HINT}")))
 }
 
+/// Refuses to raise the number of volumes of host `nqn` to `volume_count` if too few namespace identifiers are left.
+pub fn check_free_nsids(cluster: &ClusterState, nqn: &str, volume_count: usize) -> Result<(), ApiError> {
+    let Some(host) = cluster.index.host_names.get(nqn).map(|id| &cluster.hosts[id]) else { return Ok(()) };
+    let needed_count = volume_count - host.namespaces.len();
+    if host.iter_free_nsids().take(needed_count).count() == needed_count {
+        return Ok(());
+    }
+    let message = format!(
+        "host {nqn} has used all its namespace identifiers; detach its volumes, and run `voldrain delete host`"
+    );
+    Err(ApiError::new(ErrorKind::Conflict, message))
+}
+
 /// Returns the host with this NQN, which is created if necessary.
 pub fn register_host(cluster: &mut ClusterState, nqn: &str) -> HostId {
     if let Some(&id) = cluster.index.host_names.get(nqn) {
@@ -26,7 +39,10 @@ pub fn register_host(cluster: &mut ClusterState, nqn: &str) -> HostId {
     cluster.record.last_host = cluster.record.last_host.next();
     let id = cluster.record.last_host;
     let subsystem_nqn = format!("nqn.2014-08.org.nvmexpress:uuid:{}", generate_uuid(&mut cluster.rng));
-    cluster.insert_host(HostRecord::new(id, nqn.to_owned(), subsystem_nqn), Priority::Command);
+    // A range of tombstones from a lost history may include the identifier, and overrides only older versions.
+    let revision = cluster.record.revision.next();
+    let record = HostRecord { revision, ..HostRecord::new(id, nqn.to_owned(), subsystem_nqn) };
+    cluster.insert_host(record, Priority::Command);
     id
 }
 
@@ -43,8 +59,7 @@ pub fn set_host_secret(
         return reject_argument(format!("the secret is invalid: {error}"));
     }
     let is_new = !cluster.index.host_names.contains_key(&request.host_nqn);
-    // After a rollback the record says that the host needs no secret.
-    if is_new && request.secret.is_none() && !cluster.record.history.has_unheard_nodes() {
+    if is_new && request.secret.is_none() {
         let reply = Reply::Host(api::Host { host_nqn: request.host_nqn, ..api::Host::default() });
         return Ok(Accepted { reply: PendingReply::Fixed(reply), keys: cluster.list_queued_removals() });
     }

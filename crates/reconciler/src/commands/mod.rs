@@ -1,6 +1,7 @@
 //! Operator commands. Each is validated before it changes anything, and answered after its commit.
 
 mod apply;
+mod guards;
 mod hosts;
 mod nodes;
 mod rate_limits;
@@ -16,13 +17,14 @@ use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
 
 use self::apply::apply_volumes;
+use self::guards::check_records_confirmed;
 use self::hosts::{delete_host, delete_host_conflict, set_host_secret};
 use self::nodes::{cordon_nodes, delete_node, delete_orphan, drain_nodes, evacuate_nodes, uncordon_nodes};
-use self::recover::{check_records_confirmed, recover_store, recover_volume};
+use self::recover::{recover_store, recover_volume};
 use self::volumes::{attach_volume, delete_volume, detach_volume, grow_volume, move_volume, set_volume};
 use crate::disks::replacement::{Replacement, supersede_disks};
 use crate::moves::rebalance::Requester;
-use crate::record_holders::{MAX_COMMAND_DELAY, are_records_saved, is_only_in_store};
+use crate::record_holders::{MAX_COMMAND_DELAY, are_records_saved, lacks_quorum};
 use crate::state::ClusterState;
 use crate::validation::{check_nodes_decided, find_host, find_node};
 use crate::views::build_drain_view;
@@ -113,7 +115,7 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether it fails unless a record holder saves it, because a restore would undo it unnoticed. The others take
+    /// Whether it fails unless a quorum of record holders saves it, because a restore would undo it unnoticed. The others take
     /// effect only on the nodes that save them, or repair a cluster whose nodes cannot connect.
     fn needs_record_holder(&self, cluster: &ClusterState) -> bool {
         if let Self::SetHostSecret(request) = self {
@@ -288,7 +290,7 @@ impl Reconciler {
             Command::Uncordon(request) => uncordon_nodes(cluster, actor, &request),
             Command::Drain(request) => drain_nodes(cluster, &self.rollouts.measurements, actor, &request),
             Command::Evacuate(request) => evacuate_nodes(cluster, actor, &request),
-            Command::RemoveNode { node, force } => delete_node(cluster, &self.disks, actor, &node, force),
+            Command::RemoveNode { node, force } => delete_node(cluster, actor, &node, force),
             Command::UpdateDisk { node, request } => {
                 let id = find_node(cluster, &node)?;
                 self.disks.update_disk(cluster, actor, id, &request)?;
@@ -381,14 +383,14 @@ impl Reconciler {
     pub(crate) fn finish_saved_commands(&mut self) {
         let (cluster, PendingCommands { unsaved, holder_commands, .. }) = (&self.cluster, &mut self.commands);
         for (id, revision, deadline, mut result) in std::mem::take(unsaved) {
-            let is_unprotected = holder_commands.contains(&id) && is_only_in_store(cluster, revision);
+            let is_unprotected = holder_commands.contains(&id) && lacks_quorum(cluster, revision);
             if cluster.now < deadline && (is_unprotected || !are_records_saved(cluster, revision)) {
                 unsaved.push((id, revision, deadline, result));
                 continue;
             }
             if is_unprotected {
-                let message = "the change is committed, but no node has saved it, so a restore of the control \
-                               store would undo it; start a node, and repeat the command";
+                let message = "the change is committed, but too few nodes have saved it, so a restore of the \
+                               control store could undo it; start a node, and repeat the command";
                 result = Err(ApiError::new(ErrorKind::Unavailable, message));
             }
             holder_commands.remove(&id);

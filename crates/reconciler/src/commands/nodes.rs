@@ -5,11 +5,12 @@ use voldrain_types::control::UnassignedReplica;
 use voldrain_types::{NodeId, ReplicaId, Role};
 
 use super::{Accepted, PendingReply, Reply, accept_deletion};
-use crate::disks::DiskAdmission;
+use crate::disks::loss::DiskLoss;
+use crate::disks::replacement::check_not_reconnecting;
 use crate::drain::{LabelKind, add_label, remove_label};
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_nodes, find_nodes_to_label, validate_label, validate_reason};
-use crate::{FleetMeasurements, LabelDetails, RecordKey};
+use crate::{DeletedId, FleetMeasurements, LabelDetails, RecordKey};
 
 fn accept_nodes(
     ids: Vec<NodeId>,
@@ -91,14 +92,13 @@ pub fn evacuate_nodes(
 
 pub fn delete_node(
     cluster: &mut ClusterState,
-    disks: &DiskAdmission,
     actor: &str,
     name: &str,
     force: bool,
 ) -> Result<Accepted, ApiError> {
     let id = cluster.index.node_names.get(name).copied();
     if let Some(id) = id {
-        check_removable(cluster, disks, id, force)?;
+        check_removable(cluster, id, force)?;
         for volume in cluster.nodes[&id].index.volumes.clone() {
             if cluster.is_unconfirmed(volume) {
                 cluster.suspend_volume(volume);
@@ -118,12 +118,7 @@ pub fn delete_node(
     Ok(accept_deletion(cluster, id.is_some()))
 }
 
-fn check_removable(
-    cluster: &ClusterState,
-    disks: &DiskAdmission,
-    id: NodeId,
-    force: bool,
-) -> Result<(), ApiError> {
+fn check_removable(cluster: &ClusterState, id: NodeId, force: bool) -> Result<(), ApiError> {
     let node = &cluster.nodes[&id];
     let name = &node.record.name;
     let is_needed = |volume: &&Volume| {
@@ -151,16 +146,12 @@ fn check_removable(
             "volume {} still needs its replica on node {name}; recover or delete the volume first",
             volume.get_record().name
         )
-    } else if let Some(volume) =
-        cluster.iter_node_volumes(node).find(|volume| disks.holds_last_copy(cluster, volume, id))
-    {
-        format!(
-            "node {name} holds the last copy of some writes of volume {}; start it, or run `voldrain replace node \
-             {name} --accept-data-loss` first",
-            volume.get_record().name
-        )
-    } else {
+    } else if let Some(risk) = DiskLoss::of_node(id).find_risk(cluster) {
+        format!("{risk}; start it, or run `voldrain replace node {name} --accept-data-loss` first")
+    } else if node.observed.has_joined {
         return Ok(());
+    } else {
+        return check_not_reconnecting(cluster, node);
     };
     Err(ApiError::new(ErrorKind::Unsafe, message))
 }
@@ -195,6 +186,16 @@ pub fn delete_orphan(
                  healthy, or force the deletion",
                 volume.get_record().name,
                 volume.health
+            );
+            return Err(ApiError::new(ErrorKind::Unsafe, message));
+        }
+        // A node that has not reported, or whose disk was given up, may have its record.
+        let may_exist =
+            cluster.record.history.recovery.is_some() && !cluster.has_tombstone(DeletedId::Volume(id));
+        if volume.is_none() && may_exist && has_data && !force {
+            let message = format!(
+                "orphan {node_name}:{replica} holds data of the volume with id {id}, which the restored control store \
+                 lacks and which is not known to be deleted; start every node, or force the deletion"
             );
             return Err(ApiError::new(ErrorKind::Unsafe, message));
         }

@@ -1,19 +1,18 @@
 //! `recover volume` gives up the replicas that cannot be read, and continues with all the others. `recover store`
 //! tells the leader whether its store is a backup, or rebuilds a lost one.
 
-use voldrain_api::{self as api, ApiError, ErrorKind, RecoverStoreRequest, RolloutAction, VolumeHealth};
+use voldrain_api::{self as api, ApiError, ErrorKind, RecoverStoreRequest, VolumeHealth};
 use voldrain_types::{Member, NodeId, Role};
 
-use super::{Accepted, Command, accept_volume};
+use super::{Accepted, accept_volume};
 use crate::ClusterRecord;
 use crate::disks::DiskAdmission;
 use crate::redundancy::is_retirement_final;
-use crate::rollback::confirmation::{adopt_orphans, assume_store_current, collect_orphans};
+use crate::rollback::confirmation::{add_orphans, adopt_orphans, assume_store_current, collect_orphans};
 use crate::rollback::{Rollback, RollbackRecovery, describe_unheard_nodes};
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_volume, reject_argument};
-use crate::views::plans::check_nodes_collected;
-use crate::views::remedies::{describe_rollback, describe_unconfirmed_volume};
+use crate::views::remedies::describe_rollback;
 
 /// Starts a salvage, in which the replica on `request.from_node` merges the writes of every other
 /// reachable member.
@@ -24,14 +23,10 @@ pub fn recover_volume(
     request: &api::RecoverRequest,
 ) -> Result<Accepted, ApiError> {
     let (id, source) = (find_volume(cluster, &name)?, find_node(cluster, &request.from_node)?);
-    if request.accept_data_loss {
-        let orphans = collect_orphans(cluster);
-        if orphans.contains_key(&id) {
-            adopt_orphans(cluster, id, &orphans);
-        }
-    }
-    let volume = &cluster.volumes[&id];
-    let record = volume.stored.record.clone();
+    let (volume, orphans) = (&cluster.volumes[&id], collect_orphans(cluster));
+    // The volume adopts its orphans only once the request has passed every check.
+    let adopted = orphans.contains_key(&id).then(|| add_orphans(volume.get_record(), &orphans)).flatten();
+    let record = adopted.unwrap_or_else(|| volume.get_record().clone());
     if !record.find_member(source).is_some_and(Member::is_full) {
         return reject_argument(format!("volume {name} has no full replica on node {}", request.from_node));
     }
@@ -66,6 +61,9 @@ pub fn recover_volume(
     let offline_members = Vec::from_iter(
         abandoned.iter().copied().filter(|member| !cluster.nodes[&member.node].is_reachable()),
     );
+    if orphans.contains_key(&id) {
+        adopt_orphans(cluster, id, &orphans);
+    }
     cluster.cancel_move(id);
     cluster.confirm_volume(id);
     cluster.update_volume(id, Priority::Urgent, |record| {
@@ -228,78 +226,4 @@ fn start_rebuild(
         }
     };
     Err(ApiError::new(kind, message))
-}
-
-/// Refuses a host whose secret may have changed in a lost history, which no confirmed volume rules out.
-pub fn check_host_confirmed(cluster: &ClusterState, nqn: &str) -> Result<(), ApiError> {
-    let is_confirmed = |id| {
-        let host = &cluster.hosts[id];
-        !cluster.record.history.is_before_recovery(host.record.secret_revision)
-            || host.namespaces.values().any(|volume| !cluster.is_unconfirmed(*volume))
-    };
-    if cluster.index.host_names.get(nqn).is_some_and(is_confirmed) {
-        return Ok(());
-    }
-    check_all_nodes_heard(cluster).map_err(|error| {
-        let remedy = "set or remove its secret with `voldrain host-secret` to attach it now";
-        ApiError::new(
-            error.kind,
-            format!("host {nqn} may have a secret that is not known yet ({remedy}): {error}"),
-        )
-    })
-}
-
-fn check_all_nodes_heard(cluster: &ClusterState) -> Result<(), ApiError> {
-    if !cluster.record.history.has_unheard_nodes() {
-        return Ok(());
-    }
-    let message =
-        describe_unheard_nodes(cluster).unwrap_or_else(|| "nodes are still reporting; try again".into());
-    Err(ApiError::new(ErrorKind::Unavailable, message))
-}
-
-/// Refuses a command while the records that it reads or changes may still be replaced by newer ones.
-pub fn check_records_confirmed(
-    cluster: &ClusterState,
-    recovery: &RollbackRecovery,
-    command: &Command,
-) -> Result<(), ApiError> {
-    let check_volume = |name: &str| match find_volume(cluster, name)
-        .ok()
-        .filter(|&id| cluster.is_unconfirmed(id))
-    {
-        Some(id) => {
-            let cause = describe_unconfirmed_volume(cluster, &cluster.volumes[&id]);
-            Err(ApiError::new(ErrorKind::Unavailable, format!("volume {name} cannot change now: {cause}")))
-        }
-        None => Ok(()),
-    };
-    let is_unknown = |name: &String| !cluster.index.volume_names.contains_key(name);
-    let history = &cluster.record.history;
-    let is_rebuild =
-        history.has_unheard_nodes() && history.recovery.is_some_and(|recovery| recovery.last_node.0 == 0);
-    match command {
-        Command::RecoverStore(_) => Ok(()),
-        _ if recovery.is_collecting() => check_nodes_collected(cluster, recovery),
-        Command::StartRollout(_)
-        | Command::UpdateRollout {
-            action: RolloutAction::Resume | RolloutAction::Release { .. } | RolloutAction::Skip { .. },
-            ..
-        } => check_all_nodes_heard(cluster),
-        // The volume may exist on the nodes that are absent.
-        Command::DeleteVolume { volume, .. } if is_unknown(volume) => check_all_nodes_heard(cluster),
-        Command::Apply(request)
-            if is_rebuild && request.volumes.iter().any(|spec| is_unknown(&spec.name)) =>
-        {
-            check_all_nodes_heard(cluster)
-        }
-        Command::Apply(request) => request.volumes.iter().try_for_each(|spec| check_volume(&spec.name)),
-        Command::Grow { volume, .. }
-        | Command::Attach { volume, .. }
-        | Command::Detach { volume, .. }
-        | Command::SetVolume { volume, .. }
-        | Command::MoveReplica { volume, .. }
-        | Command::Move { volume, .. } => check_volume(volume),
-        _ => Ok(()),
-    }
 }

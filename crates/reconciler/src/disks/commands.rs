@@ -6,6 +6,7 @@ use voldrain_types::{AdditionalDisk, DiskKey, DiskOrigin, NodeId};
 use super::DiskAdmission;
 use super::additional::{check_found_disk, is_displaced, record_disk};
 use super::claims::Mismatch;
+use super::loss::DiskLoss;
 use crate::state::{ClusterState, Node};
 
 /// Returns the disk with the path or id `name`. Of several at one path, it is the one in use, or else a current one.
@@ -84,7 +85,7 @@ impl DiskAdmission {
         if disk.is_lost {
             return Ok(());
         } else if !accepts_data_loss {
-            self.check_other_copies(cluster, id, Some(key), false)?;
+            DiskLoss::of_disk(id, key).check_other_copies(cluster)?;
         }
         cluster.update_node(id, |record| {
             let disks = &mut record.disks;
@@ -170,6 +171,7 @@ impl DiskAdmission {
                 empty.filter_map(|found| Some((node.record.id, find_disk(node, &found.path)?.clone()))),
             );
         }
+        replaced.retain(|(id, disk)| DiskLoss::of_disk(*id, disk.get_key()).is_harmless(cluster));
         for (id, disk) in replaced {
             // After a failure the disk stays refused, and is tried again.
             let _ = self.replace_disk(cluster, None, id, &disk, false);

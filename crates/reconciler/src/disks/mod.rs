@@ -10,6 +10,7 @@ pub(crate) mod additional;
 mod claims;
 mod commands;
 pub(crate) mod evacuation;
+pub(crate) mod loss;
 pub(crate) mod replacement;
 pub(crate) mod views;
 
@@ -169,9 +170,12 @@ impl DiskAdmission {
         let description = describe_refusal(cluster, &refusal);
         let is_new = refusal.is_reported && previous.is_some_and(|previous| !previous.is_reported);
         cluster.change_count += u64::from(is_new);
-        if let Some(&id) = cluster.index.node_names.get(&hello.name).filter(|_| is_new) {
-            cluster.log_node_event("disk-refused", id, refusal.describe());
-            cluster.mark_node_dirty(id);
+        if let Some(&id) = cluster.index.node_names.get(&hello.name) {
+            cluster.observe_node(id).has_refused_process = true;
+            if is_new {
+                cluster.log_node_event("disk-refused", id, refusal.describe());
+                cluster.mark_node_dirty(id);
+            }
         }
         if self.refusals.len() < MAX_REFUSAL_COUNT {
             self.refusals.insert(get_refusal_key(hello), refusal);

@@ -4,16 +4,14 @@
 //! empty or old, and they catch up. That is safe while each volume has a current copy elsewhere and at
 //! most one of its required members is old, so anything else needs `accept_data_loss`.
 
-use voldrain_api::{self as api, ApiError, ErrorKind, ReplacementOutcome, VolumeHealth};
+use voldrain_api::{self as api, ApiError, ErrorKind, ReplacementOutcome};
 use voldrain_types::control::Hello;
-use voldrain_types::{DiskKey, DiskOrigin, Member, NodeId};
+use voldrain_types::{DiskKey, DiskOrigin, NodeId};
 
 use super::claims::{Mismatch, check_claims};
+use super::loss::DiskLoss;
 use super::{DiskAdmission, find_disk_owner, is_accepted};
-use crate::coverage::count_write_copies;
 use crate::state::{ClusterState, Connection, Liveness, Node, Volume};
-
-const MAX_LISTED_VOLUMES: usize = 10;
 
 /// The answer to `replace node`.
 pub(crate) enum Replacement {
@@ -25,6 +23,16 @@ pub(crate) enum Replacement {
 
 fn is_connected(node: &Node) -> bool {
     node.is_reachable() || matches!(node.observed.connection, Connection::Joining(_))
+}
+
+/// Refuses to give up a node that has not had the time to reach this leader.
+pub fn check_not_reconnecting(cluster: &ClusterState, node: &Node) -> Result<(), ApiError> {
+    if node.liveness == Liveness::Suspect && cluster.now < node.liveness_since + cluster.config.election_grace
+    {
+        let message = format!("node {} may be about to reconnect; try again", node.record.name);
+        return Err(ApiError::new(ErrorKind::Unavailable, message));
+    }
+    Ok(())
 }
 
 impl DiskAdmission {
@@ -47,21 +55,15 @@ impl DiskAdmission {
         if candidate.is_none() && node.record.disks.is_lost() {
             return Ok(Replacement::Done(outcome));
         }
-        if outcome == ReplacementOutcome::DeclaredLost
-            && node.liveness == Liveness::Suspect
-            && cluster.now < node.liveness_since + cluster.config.election_grace
-        {
-            let message = format!("node {} may be about to reconnect; try again", node.record.name);
-            return Err(ApiError::new(ErrorKind::Unavailable, message));
+        if outcome == ReplacementOutcome::DeclaredLost {
+            check_not_reconnecting(cluster, node)?;
         }
         if !request.accept_data_loss {
             let mut claims = candidate.iter().flat_map(|hello| &hello.disks);
-            self.check_other_copies(
-                cluster,
-                id,
-                None,
-                claims.any(|claim| claim.origin != DiskOrigin::Empty),
-            )?;
+            let has_old_successor = claims.any(|claim| claim.origin != DiskOrigin::Empty);
+            // A successor keeps the additional disks.
+            let disk = candidate.is_some().then_some(DiskKey::DataDirectory);
+            DiskLoss { node: id, disk, has_old_successor }.check_other_copies(cluster)?;
         }
         Ok(Replacement::Supersede(outcome, candidate.map(Box::new)))
     }
@@ -102,104 +104,16 @@ impl DiskAdmission {
         }
         Ok(Some(hello.clone()))
     }
-
-    /// Whether nothing suggests that `member` lacks the data that its role promises.
-    fn is_intact(&self, cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
-        let node = &cluster.nodes[&member.node];
-        let is_refused = !node.is_reachable() && self.iter_refusals(&node.record.name).next().is_some();
-        let is_defective = volume
-            .find_replica_status(member)
-            .is_some_and(|status| status.is_empty() || status.is_incomplete() || status.is_failed());
-        !(is_refused
-            || is_defective
-            || (node.record.has_ephemeral_disks && !node.is_reachable())
-            || cluster.is_disk_lost(member)
-            || node.get_disk_health(member.disk).is_none() && node.is_reachable()
-            || is_unverified_successor(cluster, volume, member)
-            || volume.is_unfinished(member))
-    }
-
-    fn has_current_copy_elsewhere(
-        &self,
-        cluster: &ClusterState,
-        volume: &Volume,
-        id: NodeId,
-        has_old_successor: bool,
-    ) -> bool {
-        let record = volume.get_record();
-        if !record.is_initialized() && volume.observed.replicas.iter().all(|status| status.is_empty()) {
-            return true;
-        }
-        let others = || record.members.iter().filter(|member| member.node != id);
-        // Two old members would outvote an absent current one.
-        let has_two_old_members = has_old_successor
-            && record.iter_required_members().any(|member| member.node == id)
-            && others()
-                .any(|member| member.role.is_required() && is_unverified_successor(cluster, volume, member));
-        let is_kept = |member: &Member| member.node != id && self.is_intact(cluster, volume, member);
-        count_write_copies(&volume.stored, is_kept) > 0 && !has_two_old_members
-    }
-
-    /// Whether every write of `volume` exists on an intact disk, and some only on node `id`.
-    pub fn holds_last_copy(&self, cluster: &ClusterState, volume: &Volume, id: NodeId) -> bool {
-        let is_intact = |member: &Member| self.is_intact(cluster, volume, member);
-        count_write_copies(&volume.stored, is_intact) > 0
-            && !self.has_current_copy_elsewhere(cluster, volume, id, false)
-    }
-
-    /// Checks the volumes on `disk` of node `id`, or on all its disks for `None`.
-    pub(super) fn check_other_copies(
-        &self,
-        cluster: &ClusterState,
-        id: NodeId,
-        disk: Option<DiskKey>,
-        has_old_successor: bool,
-    ) -> Result<(), ApiError> {
-        let node = &cluster.nodes[&id];
-        let volumes = cluster.iter_node_volumes(node).filter(|volume| {
-            disk.is_none() || disk == volume.get_record().find_member(id).map(|member| member.disk)
-        });
-        let volumes_at_risk =
-            volumes.filter(|volume| !self.has_current_copy_elsewhere(cluster, volume, id, has_old_successor));
-        let names = Vec::from_iter(volumes_at_risk.map(|volume| volume.get_record().name.as_str()));
-        if names.is_empty() {
-            return Ok(());
-        }
-        let listed = names[..names.len().min(MAX_LISTED_VOLUMES)].join(", ");
-        let ellipsis = if names.len() > MAX_LISTED_VOLUMES { ", ..." } else { "" };
-        let message = format!(
-            "no other node is known to hold a current copy of {} volumes of node {} ({listed}{ellipsis}); start \
-             this node or their other nodes with the recorded disks, or pass --accept-data-loss",
-            names.len(),
-            node.record.name
-        );
-        Err(ApiError::new(ErrorKind::Unsafe, message))
-    }
-}
-
-/// Whether `member` is on a successor disk and has not been made identical to the others yet.
-fn is_unverified_successor(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
-    cluster.nodes[&member.node].record.has_unverified_disk
-        && !volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
 }
 
 /// Whether `hello` has the empty ephemeral disks of a node whose volumes all serve with `min_copies` elsewhere.
 pub fn can_replace_ephemeral_disks(cluster: &ClusterState, id: NodeId, hello: &Hello) -> bool {
-    let serves_elsewhere = |volume: &Volume| {
-        let record = volume.get_record();
-        let is_ready_elsewhere = |member: &&Member| {
-            member.node != id && cluster.nodes[&member.node].is_reachable() && volume.is_member_ready(member)
-        };
-        matches!(volume.health, VolumeHealth::Healthy | VolumeHealth::Degraded)
-            && record.iter_required_members().filter(is_ready_elsewhere).count()
-                >= usize::from(record.min_copies)
-    };
     let node = &cluster.nodes[&id];
     hello.has_ephemeral_disks
         && check_claims(&node.record, &hello.disks, hello.shard_count) == Err(Mismatch::Empty)
         && !is_connected(node)
         && hello.disks.iter().all(|claim| claim.origin == DiskOrigin::Empty)
-        && node.index.volumes.iter().all(|volume| serves_elsewhere(&cluster.volumes[volume]))
+        && DiskLoss::of_node(id).is_harmless(cluster)
 }
 
 /// Call it after closing the node's stream.
@@ -209,6 +123,7 @@ pub fn supersede_disks(
     id: NodeId,
     successor: Option<&Hello>,
 ) {
+    cluster.record_abandoned_inventory(id);
     cluster.forget_run(id);
     crate::min_positions::forget_min_positions(cluster, id);
     cluster.set_liveness(id, Liveness::Offline);
@@ -236,7 +151,7 @@ pub fn finish_replacements(cluster: &mut ClusterState) {
     let is_finished = |node: &&Node| {
         let is_trusted = |volume: &Volume| {
             let member = volume.get_record().find_member(node.record.id);
-            member.is_none_or(|member| !is_unverified_successor(cluster, volume, member))
+            member.is_none_or(|member| !cluster.is_unverified_successor(volume, member))
         };
         node.record.has_unverified_disk
             && node.is_reachable()

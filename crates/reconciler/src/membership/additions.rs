@@ -3,7 +3,6 @@
 use voldrain_types::{FailureReason, Member, MemberHealth, MemberKind, Role, VolumeId};
 
 use super::decision::Change;
-use crate::coverage::count_write_copies;
 use crate::disks::evacuation::{find_other_disk, is_relocating};
 use crate::placement::{Reservations, place_member};
 use crate::state::{ClusterState, PlacementFailure, Priority};
@@ -125,14 +124,10 @@ fn rebuild_in_place(
             volume.is_damaged(member) || (cluster.is_disk_lost(member) && volume.has_storage_failed(member));
         // The blocks of such a replica may be intact, so each write must have `min_copies` copies without it.
         let is_spare = || {
-            let is_kept = |other: &Member| {
-                other.replica != member.replica
-                    && !volume.has_storage_failed(other)
-                    && !cluster.is_disk_lost(other)
-            };
+            let is_kept = |other: &Member| other.replica != member.replica;
             is_dropped
                 && (node.is_disk_abandoned(member.disk) || is_relocating(node, volume, member))
-                && count_write_copies(&volume.stored, is_kept) >= record.min_copies.into()
+                && cluster.count_proven_copies(volume, is_kept) >= record.min_copies.into()
         };
         if !can_replace || !(is_unusable || is_spare()) {
             None

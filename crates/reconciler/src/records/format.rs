@@ -31,7 +31,11 @@ impl Record {
     /// Whether a controller of release 0.2.0 or 0.3.0 must not load it.
     fn has_protected_fields(&self) -> bool {
         match self {
-            Self::Cluster(cluster) => cluster.common_feature_level >= PROTECTED_FEATURE_LEVEL,
+            Self::Cluster(cluster) => {
+                let recovery = cluster.history.recovery.filter(|recovery| recovery.has_unheard_nodes);
+                cluster.common_feature_level >= PROTECTED_FEATURE_LEVEL
+                    || recovery.is_some_and(|recovery| recovery.has_abandoned_node)
+            }
             // Release 0.2.0 drops the disks. Release 0.3.0 keeps them, and may lead until the node is upgraded.
             Self::Node(node) => {
                 node.feature_level >= PROTECTED_FEATURE_LEVEL && !node.disks.additional.is_empty()

@@ -11,7 +11,9 @@ use voldrain_types::{HostId, NodeId, StoreRevision};
 use super::ClusterRecord;
 
 /// Bounds the size of the cluster's record, which is part of every transaction.
-const MAX_SKIPPED_RANGES: usize = 32;
+const MAX_SKIPPED_RANGES: usize = 512;
+/// The ranges that remain once every node has reported, for old disks that return.
+const RETAINED_SKIPPED_RANGES: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoreHistory {
@@ -58,14 +60,15 @@ pub struct StoreRecovery {
     /// A volume whose record has a lower revision is unconfirmed. No lost history has reached this number
     /// with a revision or an epoch.
     pub first_revision: StoreRevision,
-    /// A node or host with a higher identifier that the store lacks was added in a lost history. One with
-    /// a lower identifier was deleted.
+    /// The counters before the first recovery skipped them.
     pub last_node: NodeId,
     pub last_host: HostId,
     /// A node has seen a lost revision, so the store was not merely moved.
     pub is_proven: bool,
     /// No leader has heard from every node since, so a volume that the store lacks may still be adopted.
     pub has_unheard_nodes: bool,
+    /// An operator has given up the disk of an unheard node, so any other may hold the last copy of a write.
+    pub has_abandoned_node: bool,
 }
 
 impl ClusterRecord {
@@ -126,9 +129,21 @@ impl StoreHistory {
     pub(crate) fn add_skipped_range(&mut self, range: SkippedRange) {
         self.skipped_ranges.push(range);
         if self.skipped_ranges.len() > MAX_SKIPPED_RANGES {
-            // The ranges of recoveries are rare and known to matter, so those of elections go first.
-            let oldest_half = &self.skipped_ranges[..MAX_SKIPPED_RANGES / 2];
-            self.skipped_ranges.remove(oldest_half.iter().position(|range| range.may_diverge).unwrap_or(0));
+            // The revisions between the two then pass for lost ones, which at worst starts a needless recovery.
+            let oldest = self.skipped_ranges.remove(0);
+            self.skipped_ranges[0].first = oldest.first;
+            self.skipped_ranges[0].may_diverge |= oldest.may_diverge;
         }
+    }
+
+    /// Call it once every node has reported. Returns whether it removed a range.
+    pub(crate) fn remove_old_skipped_ranges(&mut self) -> bool {
+        let excess_count = self.skipped_ranges.len().saturating_sub(RETAINED_SKIPPED_RANGES);
+        for _ in 0..excess_count {
+            // The ranges of recoveries are rare and known to matter, so those of elections go first.
+            let older = &self.skipped_ranges[..self.skipped_ranges.len() - RETAINED_SKIPPED_RANGES / 2];
+            self.skipped_ranges.remove(older.iter().position(|range| range.may_diverge).unwrap_or(0));
+        }
+        excess_count > 0
     }
 }

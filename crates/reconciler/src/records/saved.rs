@@ -5,6 +5,9 @@ use voldrain_types::control::{HostSecret, SavedKey};
 
 use super::{DeletedId, HostRecord, Record, RecordKey};
 
+/// Nodes save `HostRecord::last_nsid` rounded down to this, which is far less than a recovery skips.
+const NSID_STEP: u32 = 1024;
+
 impl RecordKey {
     pub(crate) fn get_saved_key(self) -> SavedKey {
         let (kind, id) = match self {
@@ -29,7 +32,8 @@ impl Record {
         let bytes = match self {
             Self::Cluster(cluster) => Self::Cluster(cluster.clone_settings()).encode(),
             Self::Host(host) => {
-                let mut saved = HostRecord { last_nsid: 0, ..host.clone() };
+                let mut saved =
+                    HostRecord { last_nsid: host.last_nsid / NSID_STEP * NSID_STEP, ..host.clone() };
                 let secret = host.secret.as_ref().map(|_| HostSecret::create_lost().into());
                 saved.set_secret(secret, host.secret_revision);
                 Self::Host(saved).encode()

@@ -3,11 +3,14 @@
 //! The order of the inventories does not matter, and an adopted record keeps its version.
 
 use voldrain_api::limits::MAX_NQN_BYTES;
-use voldrain_types::control::Inventory;
+use voldrain_types::control::{Hello, Inventory};
 use voldrain_types::{MAX_NAME_BYTES, NodeId, Role, StoreRevision, VolumeRecord};
 
 use super::reported::{copy_member_disks, get_version, list_reported_records};
-use super::{HOST_MARGIN, MAX_CONTROLLER_ID, NODE_MARGIN, pause_rollout, skip_namespace_ids};
+use super::{
+    HOST_MARGIN, MAX_CONTROLLER_ID, NODE_MARGIN, NSID_MARGIN, pause_rollout, raise_last_nsid,
+    skip_namespace_ids,
+};
 use crate::state::{ClusterState, Priority};
 use crate::{DeletedId, HostRecord, NodeRecord, Record, RecordKey, StoredVolume, Tombstone};
 
@@ -24,12 +27,14 @@ pub(super) fn adopt_inventory(cluster: &mut ClusterState, inventory: &Inventory)
         records.retain(|record| matches!(record, Record::Volume(_)));
     }
     cluster.reported_deletions.extend(inventory.deleted_volumes.iter().copied());
-    let deletions = inventory.deleted_volumes.iter().filter(|(id, _)| cluster.volumes.contains_key(id));
+    let deletions = (inventory.deleted_volumes.iter()).filter(|(id, revision)| {
+        cluster.volumes.contains_key(id) && is_from_lost_history(cluster, *revision)
+    });
     let deletions = deletions.map(|&(id, revision)| Tombstone::new(DeletedId::Volume(id), revision));
     records.extend(deletions.map(Record::Tombstone));
     for record in &records {
+        // A backup can have the revision of a tombstone that a later transaction wrote.
         if let Record::Tombstone(tombstone) = record
-            && is_from_lost_history(cluster, tombstone.revision)
             && !cluster.tombstones.is_covered(tombstone)
         {
             cluster.adopt_tombstone(*tombstone);
@@ -58,14 +63,28 @@ pub(super) fn adopt_inventory(cluster: &mut ClusterState, inventory: &Inventory)
 }
 
 /// Notes which records a node that is admitted can confirm.
-pub fn accept_inventory(cluster: &mut ClusterState, node: NodeId, inventory: Option<&Inventory>) {
-    // A disk that an operator has accepted in place of another may be old.
-    let is_current = !cluster.nodes[&node].record.has_unverified_disk;
-    let inventory =
-        inventory.filter(|inventory| is_current && inventory.node == node && !inventory.is_outdated);
+pub fn accept_inventory(cluster: &mut ClusterState, node: NodeId, hello: &Hello) {
+    // A disk that an operator has accepted in place of another may be old, until a snapshot replaces its inventory.
+    let is_current = hello.has_snapshot || !cluster.nodes[&node].record.has_unverified_disk;
+    let inventory = (hello.inventory.as_deref())
+        .filter(|inventory| is_current && inventory.node == node && !inventory.is_outdated);
     let records = inventory.into_iter().flat_map(|inventory| inventory.volumes.values());
     cluster.observe_node(node).recorded_replicas =
         records.filter_map(|record| Some(record.find_member(node)?.replica)).collect();
+}
+
+/// Whether the process with `hello`, which joins as node `id` or as a new one, has the disk of a deleted node.
+pub fn is_deleted_node(cluster: &ClusterState, id: Option<NodeId>, hello: &Hello) -> bool {
+    match id {
+        // A volume whose record names the node may need its confirmation.
+        Some(id) => cluster.is_overridden(DeletedId::Node(id)) && cluster.nodes[&id].index.volumes.is_empty(),
+        // No record need name a node that joined in a lost history.
+        None if cluster.record.lacks_revision(hello.seen_revision) => hello
+            .inventory
+            .as_ref()
+            .is_some_and(|inventory| cluster.has_tombstone(DeletedId::Node(inventory.node))),
+        None => true,
+    }
 }
 
 /// Removes each record that was deleted after the backup, once no other refers to it. Replicas become orphans.
@@ -119,7 +138,7 @@ fn adopt_node(cluster: &mut ClusterState, mut reported: NodeRecord) -> Option<No
         cluster.replace_node(merged);
         return is_superseded.then_some(id);
     }
-    if id > recovery.last_node && !cluster.is_deleted(DeletedId::Node(id), reported.get_latest_revision()) {
+    if !cluster.is_deleted(DeletedId::Node(id), reported.get_latest_revision()) {
         match cluster.index.node_names.get(&reported.name) {
             Some(&other) if other < id => {
                 let name = build_deleted_name(&reported.name, other, MAX_NAME_BYTES);
@@ -139,15 +158,14 @@ fn adopt_node(cluster: &mut ClusterState, mut reported: NodeRecord) -> Option<No
 }
 
 fn adopt_host(cluster: &mut ClusterState, mut reported: HostRecord) {
-    let id = reported.id;
+    let (id, saved_nsid) = (reported.id, reported.last_nsid);
     if let Some(known) = cluster.hosts.get(&id).map(|host| &host.record) {
         let merged = known.merge_newest(&reported);
         if merged != *known {
             cluster.replace_host(merged, Priority::Urgent);
         }
-    } else if cluster.record.history.recovery.is_some_and(|recovery| id > recovery.last_host)
-        && !cluster.is_deleted(DeletedId::Host(id), reported.get_latest_revision())
-    {
+        raise_last_nsid(cluster, id, saved_nsid.saturating_add(NSID_MARGIN));
+    } else if !cluster.is_deleted(DeletedId::Host(id), reported.get_latest_revision()) {
         match cluster.index.host_names.get(&reported.host_nqn) {
             Some(&other) if other < id => {
                 let host_nqn = build_deleted_name(&reported.host_nqn, other, MAX_NQN_BYTES);
@@ -175,7 +193,9 @@ fn adopt_volume(cluster: &mut ClusterState, node: NodeId, saved: StoredVolume) {
     let is_deleted = !is_from_lost_history(cluster, reported.revision)
         || cluster.is_deleted(DeletedId::Volume(id), cluster.get_existence_revision(&saved))
         || cluster.reported_deletions.get(&id).is_some_and(|deletion| *deletion > reported.revision)
-        || reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica));
+        // Release 0.2.0 left only these orders. They say nothing about a record that is newer than a tombstone.
+        || !cluster.has_tombstone(DeletedId::Volume(id))
+            && reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica));
     match cluster.volumes.get(&id).map(|volume| volume.get_record()) {
         Some(known) if has_diverged(known) => isolate_diverged_replica(cluster, node, reported),
         // A record of the same version may have lacked fields or hosts.
@@ -263,9 +283,7 @@ fn claim_namespaces(cluster: &mut ClusterState, record: &mut VolumeRecord) {
     for attachment in std::mem::take(&mut record.attachments) {
         let Some(host) = cluster.hosts.get(&attachment.host) else { continue };
         let other = host.namespaces.get(&attachment.nsid).copied().filter(|id| *id != record.id);
-        if host.record.last_nsid < attachment.nsid {
-            cluster.update_host(attachment.host, Priority::Planned, |host| host.last_nsid = attachment.nsid);
-        }
+        raise_last_nsid(cluster, attachment.host, attachment.nsid.saturating_add(NSID_MARGIN));
         if let Some(other) = other {
             if cluster.volumes[&other].get_record().revision > record.revision {
                 continue;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use voldrain_types::control::Update;
-use voldrain_types::{Member, MemberKind, NodeId, ReplicaStatus, Role, VolumeId};
+use voldrain_types::{Member, MemberKind, NodeId, ReplicaStatus, Role, VolumeId, VolumeRecord};
 
 use crate::redundancy::is_retirement_final;
 use crate::state::{ClusterState, Node, Priority, Volume};
@@ -101,9 +101,9 @@ pub fn collect_orphans(cluster: &ClusterState) -> Orphans {
     orphans
 }
 
-/// Makes the volume's `orphans` members. Returns false if that would leave no full member.
-pub fn adopt_orphans(cluster: &mut ClusterState, id: VolumeId, orphans: &Orphans) -> bool {
-    let (record, orphans) = (cluster.volumes[&id].get_record(), orphans.get(&id).into_iter().flatten());
+/// Returns `record` with its `orphans` as members, or `None` if that would leave no full member.
+pub fn add_orphans(record: &VolumeRecord, orphans: &Orphans) -> Option<VolumeRecord> {
+    let orphans = orphans.get(&record.id).into_iter().flatten();
     let mut members = record.members.clone();
     // A replica that is older than every member was removed before this record.
     let oldest_replica = members.iter().map(|member| member.replica).min();
@@ -128,16 +128,20 @@ pub fn adopt_orphans(cluster: &mut ClusterState, id: VolumeId, orphans: &Orphans
         member.role = Role::InSync;
     }
     let in_sync = members.iter().filter(|member| member.role == Role::InSync);
-    let Some(target_node) = in_sync.map(|member| member.node).min_by_key(|&node| node != record.target_node)
-    else {
-        return false;
-    };
+    let target_node = in_sync.map(|member| member.node).min_by_key(|&node| node != record.target_node)?;
+    let mut record = record.clone();
     if members != record.members {
-        cluster.update_volume(id, Priority::Urgent, |record| {
-            record.members = members;
-            record.target_node = target_node;
-            record.lifecycle.initialize();
-        });
+        (record.members, record.target_node) = (members, target_node);
+        record.lifecycle.initialize();
+    }
+    Some(record)
+}
+
+/// Makes the volume's `orphans` members. Returns false if that would leave no full member.
+pub fn adopt_orphans(cluster: &mut ClusterState, id: VolumeId, orphans: &Orphans) -> bool {
+    let Some(record) = add_orphans(cluster.volumes[&id].get_record(), orphans) else { return false };
+    if record != *cluster.volumes[&id].get_record() {
+        cluster.update_volume(id, Priority::Urgent, |known| *known = record);
         let message = "adopted a replica that no record lists".to_owned();
         cluster.log_event("replica-adopted", None, None, Some(id), message);
     }

@@ -34,7 +34,7 @@ use voldrain_types::{Epoch, HostId, Member, NodeId, Role, StoreRevision, Timesta
 use self::adoption::{adopt_inventory, remove_deleted_records};
 use self::confirmation::{confirm_volumes_by_all_nodes, is_disk_known};
 use self::connection_wait::{CONNECTION_TIMEOUT, ConnectionWait};
-use crate::state::{ClusterState, FirstReport, MAX_NSID, Node, Priority, Volume};
+use crate::state::{ClusterState, FirstReport, Node, Priority, Volume, get_disk_name};
 use crate::{RolloutRecord, SkippedRange, StoreOrigin, StoreRecovery};
 
 /// If the clock is behind, counters advance this far at an election, and at a recovery.
@@ -42,6 +42,8 @@ const ELECTION_MARGIN: u64 = 1 << 16;
 const RECOVERY_MARGIN: u64 = 1 << 20;
 const NODE_MARGIN: u32 = 1 << 11;
 const HOST_MARGIN: u32 = 1 << 20;
+const NSID_MARGIN: u32 = 1 << 14;
+const MAX_LISTED_DISKS: usize = 10;
 /// A standby reads the store and saves its watermark well within this time.
 const SETTLE_TIME: Duration = Duration::from_secs(5);
 
@@ -201,6 +203,10 @@ impl RollbackRecovery {
                 if !cluster.nodes.is_empty() && cluster.nodes.values().all(is_disk_known) {
                     confirm_volumes_by_all_nodes(cluster);
                     end_recovery(cluster);
+                    cluster.record_untracked_deletions();
+                    if cluster.record.history.remove_old_skipped_ranges() {
+                        cluster.writes.request_confirmation();
+                    }
                 }
             }
             _ => {}
@@ -220,6 +226,7 @@ impl RollbackRecovery {
         let is_unconfirmed = |id: &VolumeId| cluster.is_unconfirmed(*id);
         self.is_collecting()
             || self.is_listening() && !node.has_reported()
+            || is_unheard(cluster, node)
             || !cluster.index.unconfirmed_volumes.is_empty()
                 && (!node.has_reported() || node.index.volumes.iter().any(is_unconfirmed))
     }
@@ -249,21 +256,44 @@ pub fn detect_by_epoch(
     })
 }
 
+fn is_unheard(cluster: &ClusterState, node: &Node) -> bool {
+    cluster.record.history.has_unheard_nodes() && !is_disk_known(node)
+}
+
 /// Returns the nodes that may know newer records, and have not reported since the rollback.
 pub fn iter_unheard_nodes(cluster: &ClusterState) -> impl Iterator<Item = NodeId> {
-    let is_unheard = |node: &&Node| cluster.record.history.has_unheard_nodes() && !is_disk_known(node);
-    cluster.iter_nodes().filter(is_unheard).map(|node| node.record.id)
+    cluster.iter_nodes().filter(|node| is_unheard(cluster, node)).map(|node| node.record.id)
 }
 
 pub fn describe_unheard_nodes(cluster: &ClusterState) -> Option<String> {
-    let names = cluster.abbreviate_node_names(iter_unheard_nodes(cluster));
-    (!names.is_empty()).then(|| {
+    let nodes = Vec::from_iter(iter_unheard_nodes(cluster));
+    (!nodes.is_empty()).then(|| {
         format!(
             "no node is retired and some commands are refused, because records that the control store lacks may be \
-             known to {names}; start each, or run `voldrain replace node` or `voldrain delete node --force` for a \
-             disk that is lost"
+             known to {}",
+            describe_unknown_disks(cluster, &nodes)
         )
     })
+}
+
+/// Names the absent `nodes`, the missing disks of the others, and the commands that end the wait for them.
+pub fn describe_unknown_disks(cluster: &ClusterState, nodes: &[NodeId]) -> String {
+    let (present, absent): (Vec<NodeId>, Vec<NodeId>) =
+        nodes.iter().partition(|id| cluster.nodes[id].has_reported());
+    if let Some(&id) = absent.first() {
+        let needs_consent = cluster.may_hold_unknown_volumes(id);
+        return format!(
+            "{}; start each, or run `voldrain replace node{}` for a disk that is lost",
+            cluster.abbreviate_node_names(absent.into_iter()),
+            if needs_consent { " --accept-data-loss" } else { "" }
+        );
+    }
+    let disks = present.iter().map(|id| &cluster.nodes[id]).flat_map(|node| {
+        let missing = node.iter_disks().filter(|disk| node.get_disk_health(*disk).is_none());
+        missing.map(|disk| format!("{}:{}", node.record.name, get_disk_name(node, disk)))
+    });
+    let names = Vec::from_iter(disks.take(MAX_LISTED_DISKS)).join(", ");
+    format!("{names}; mount each, or run `voldrain delete disk` for one that is lost")
 }
 
 fn end_recovery(cluster: &mut ClusterState) {
@@ -314,13 +344,15 @@ fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
         range.may_diverge &= latest_change.is_some_and(|revision| revision > range.last);
     }
     let previous = record.history.recovery;
+    let unfinished = previous.filter(|recovery| recovery.has_unheard_nodes);
     record.history.is_suspected &= std::mem::take(&mut record.history.is_restored);
     record.history.recovery = Some(StoreRecovery {
         first_revision: record.revision,
         last_node: previous.map_or(record.last_node, |recovery| recovery.last_node),
         last_host: previous.map_or(record.last_host, |recovery| recovery.last_host),
-        is_proven: highest_seen.is_some(),
+        is_proven: highest_seen.is_some() || unfinished.is_some_and(|recovery| recovery.is_proven),
         has_unheard_nodes: true,
+        has_abandoned_node: unfinished.is_some_and(|recovery| recovery.has_abandoned_node),
     });
     // These have only 32 bits, so a random step separates two recoveries from one backup. A node's NVMe
     // controller identifier is its own modulo `MAX_CONTROLLER_ID`, and must stay unique too.
@@ -329,9 +361,15 @@ fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
     Vec::from_iter(cluster.hosts.keys().copied()).into_iter().for_each(|id| skip_namespace_ids(cluster, id));
 }
 
-/// A host may still hold a namespace identifier of the lost history. They are allocated in a cycle.
+/// A host may still hold a namespace identifier of the lost history. A random step separates two recoveries from one
+/// backup.
 fn skip_namespace_ids(cluster: &mut ClusterState, id: HostId) {
-    let step = cluster.rng.random_range(MAX_NSID / 4..MAX_NSID / 2);
-    cluster
-        .update_host(id, Priority::Planned, |record| record.last_nsid = (record.last_nsid + step) % MAX_NSID);
+    let step = cluster.rng.random_range(NSID_MARGIN..2 * NSID_MARGIN);
+    raise_last_nsid(cluster, id, cluster.hosts[&id].record.last_nsid.saturating_add(step));
+}
+
+fn raise_last_nsid(cluster: &mut ClusterState, id: HostId, nsid: u32) {
+    if cluster.hosts[&id].record.last_nsid < nsid {
+        cluster.update_host(id, Priority::Planned, |record| record.last_nsid = nsid);
+    }
 }

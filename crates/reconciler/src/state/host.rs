@@ -3,15 +3,13 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
+use voldrain_nvme::server::MAX_NSID;
 use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use crate::HostRecord;
 
 /// One node may hold a replica of every volume of a host.
 pub(crate) const MAX_VOLUMES_PER_HOST: usize = voldrain_nvme::server::MAX_NAMESPACE_COUNT;
-
-/// Linux steps through unused identifiers when it scans, so they stay small.
-pub(crate) const MAX_NSID: u32 = 1 << 16;
 
 pub(crate) struct Host {
     pub record: HostRecord,
@@ -21,9 +19,9 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    /// Returns the next unused identifier. `MAX_VOLUMES_PER_HOST` guarantees that one exists.
-    pub fn find_free_nsid(&self) -> u32 {
-        let mut nsids = (self.record.last_nsid..).map(|previous| previous % MAX_NSID + 1);
-        nsids.find(|nsid| !self.namespaces.contains_key(nsid)).expect("the range has no end")
+    /// Returns the identifiers that are left. Earlier releases wrapped, so some above `last_nsid` may be in use.
+    pub fn iter_free_nsids(&self) -> impl Iterator<Item = u32> {
+        (self.record.last_nsid.saturating_add(1)..=MAX_NSID)
+            .filter(|nsid| !self.namespaces.contains_key(nsid))
     }
 }

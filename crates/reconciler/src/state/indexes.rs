@@ -201,7 +201,9 @@ impl ClusterState {
     pub fn refresh_volume(&mut self, id: VolumeId) {
         let health = self.compute_health(&self.volumes[&id]);
         self.track_outage(id, health);
+        let needed_ephemeral_nodes = self.list_needed_ephemeral_nodes(&self.volumes[&id]);
         let volume = self.volumes.0.get_mut(&id).expect("the caller found the volume");
+        volume.needed_ephemeral_nodes = needed_ephemeral_nodes;
         let counts = &mut self.index.0.volume_counts;
         *get_health_counter(counts, std::mem::replace(&mut volume.health, health)) -= 1;
         *get_health_counter(counts, health) += 1;

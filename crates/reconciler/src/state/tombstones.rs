@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use rangemap::RangeMap;
-use voldrain_types::{HostId, NodeId, StoreRevision, VolumeId};
+use rangemap::{RangeMap, RangeSet};
+use voldrain_types::{Feature, HostId, NodeId, StoreRevision, VolumeId};
 
 use super::ClusterState;
 use super::writes::Priority;
@@ -50,6 +50,8 @@ pub(crate) struct Tombstones {
     /// Includes every deleted record that still exists. `None` if that needs a scan of all records.
     unapplied: Option<BTreeSet<DeletedId>>,
     count_after_merge: usize,
+    /// This leader has run `record_untracked_deletions`.
+    is_complete: bool,
 }
 
 impl Tombstones {
@@ -100,7 +102,12 @@ impl ClusterState {
         self.tombstones.revisions.get(&get_position(id)).is_some_and(|deletion| *deletion >= revision)
     }
 
-    fn is_overridden(&self, id: DeletedId) -> bool {
+    pub fn has_tombstone(&self, id: DeletedId) -> bool {
+        self.is_deleted(id, StoreRevision::default())
+    }
+
+    /// Whether the record of `id` exists, and an adopted tombstone overrides it.
+    pub fn is_overridden(&self, id: DeletedId) -> bool {
         self.find_latest_revision(id).is_some_and(|revision| self.is_deleted(id, revision))
     }
 
@@ -142,6 +149,29 @@ impl ClusterState {
     pub(super) fn record_deletion(&mut self, id: DeletedId) {
         if !self.is_overridden(id) {
             self.put_tombstone(Tombstone::new(id, self.record.revision.next()), Priority::Planned);
+        }
+    }
+
+    /// Adds tombstones for the nodes and hosts that were deleted before release 0.3.0. Call it only once every node has
+    /// reported, because it takes each allocated identifier without a record for a deleted one.
+    pub fn record_untracked_deletions(&mut self) {
+        if self.tombstones.is_complete || self.iter_nodes_without(Feature::SavedRecords).next().is_some() {
+            return;
+        }
+        self.tombstones.is_complete = true;
+        let (last_node, last_host) = match self.record.history.recovery {
+            Some(recovery) => (recovery.last_node, recovery.last_host),
+            None => (self.record.last_node, self.record.last_host),
+        };
+        let mut known = RangeSet::from_iter(self.tombstones.revisions.iter().map(|(range, _)| range.clone()));
+        let revision = self.record.revision.next();
+        known.extend(self.list_existing_ids().into_iter().map(|id| get_range(&Tombstone::new(id, revision))));
+        for last in [DeletedId::Node(last_node), DeletedId::Host(last_host)] {
+            let (kind, last_id) = get_position(last);
+            for Range { start: (_, start), end: (_, end) } in known.gaps(&((kind, 1)..(kind, last_id + 1))) {
+                let (id, preceding_count) = (subtract_from_id(last, last_id + 1 - end), end - start - 1);
+                self.put_tombstone(Tombstone { id, preceding_count, revision }, Priority::Planned);
+            }
         }
     }
 

@@ -128,7 +128,12 @@ impl ClusterState {
     }
 
     pub fn change_host_secret(&mut self, id: HostId, secret: Option<AcceptedSecrets>) {
-        let revision = self.record.revision.next();
+        let (history, record) = (&self.record.history, &self.hosts[&id].record);
+        // Nodes save the version without the secret, so a restore discards a secret whose version is outdated.
+        let is_repeated = record.secret == secret
+            && !history.has_unheard_nodes()
+            && !history.is_before_recovery(record.secret_revision);
+        let revision = if is_repeated { record.secret_revision } else { self.record.revision.next() };
         self.update_host(id, Priority::Command, |record| record.set_secret(secret, revision));
     }
 

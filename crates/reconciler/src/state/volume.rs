@@ -113,6 +113,8 @@ pub(crate) struct Volume {
     /// Reported like `observed`, but part of its target node's index.
     pub load_iops: u64,
     pub health: VolumeHealth,
+    /// Follows from the reports, like `health`. See `list_needed_ephemeral_nodes`.
+    pub needed_ephemeral_nodes: Vec<NodeId>,
     pub placement_failure: PlacementFailure,
     /// The store has some version of it.
     pub is_in_store: bool,
@@ -130,6 +132,7 @@ impl Volume {
             observed: VolumeObservation::default(),
             load_iops: 0,
             health: VolumeHealth::Creating,
+            needed_ephemeral_nodes: Vec::new(),
             placement_failure: PlacementFailure::default(),
             is_in_store: false,
             is_epoch_unwritten: true,

@@ -5,8 +5,8 @@ use voldrain_types::{Member, MemberHealth, NodeId, Role, TargetPhase};
 
 use crate::certificates::describe_expired_nodes;
 use crate::disks::DiskAdmission;
-use crate::rollback::RollbackRecovery;
 use crate::rollback::confirmation::{is_disk_known, iter_missing_members};
+use crate::rollback::{RollbackRecovery, describe_unknown_disks};
 use crate::state::{ClusterState, Volume, get_disk_name};
 
 /// Returns the role to list. A volume that waits cannot drop a required member, whatever became of its data.
@@ -177,9 +177,8 @@ pub fn describe_missing_confirmation(cluster: &ClusterState, volume: &Volume) ->
     }
     let is_proven = cluster.record.history.recovery.is_some_and(|recovery| recovery.is_proven);
     format!(
-        "a newer record or replica may be on {}; start each, run `voldrain replace node` or `voldrain delete \
-         node --force` for a disk that is lost, {}or {last_resort}",
-        cluster.abbreviate_node_names(nodes.into_iter()),
+        "a newer record or replica may be on {}, {}or {last_resort}",
+        describe_unknown_disks(cluster, &nodes),
         if is_proven {
             ""
         } else {

@@ -159,10 +159,10 @@ fn store_recovery_gives_a_reused_namespace_identifier_to_the_reported_volume() {
     let mut model = Model::new(3, 3);
     let unattached = VolumeSpec { hosts: Vec::new(), ..build_spec("volume", &[]) };
     model.create_volumes(vec![unattached, build_spec("former", &[])]);
-    // The host's identifiers wrap around with its next attach.
+    // An earlier release has let the host's identifiers wrap around.
     let bytes = model.store.get_mut(&RecordKey::Host(HostId(1))).unwrap();
     let Ok(Record::Host(host)) = Record::decode(bytes) else { panic!("the host's record is invalid") };
-    *bytes = Record::Host(HostRecord { last_nsid: 1 << 16, ..host }).encode();
+    *bytes = Record::Host(HostRecord { last_nsid: 0, ..host }).encode();
     model.restart_controller();
     model.wait_until_healthy();
     let backup = model.store.clone();

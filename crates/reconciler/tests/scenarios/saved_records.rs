@@ -10,19 +10,19 @@ use voldrain_types::{ReplicaId, Role};
 
 use crate::model::{Model, build_disk};
 use crate::operator::*;
-use crate::store_rollback::{has_warning, wait_for_recovery};
+use crate::store_rollback::{delete_unheard_node, has_warning, wait_for_recovery};
 
-type Store = BTreeMap<RecordKey, Vec<u8>>;
+pub type Store = BTreeMap<RecordKey, Vec<u8>>;
 
 const SECRET: &str = "DHHC-1:00:ia6zGodOr4SEG0Zzaw398rpY0wqipUWj4jWjUh4HWUz6aQ2n:";
-const SETTLE_TIME: Duration = Duration::from_secs(10);
+pub const SETTLE_TIME: Duration = Duration::from_secs(10);
 
 fn build_rebuild() -> Command {
     Command::RecoverStore(api::RecoverStoreRequest { from_nodes: true, ..Default::default() })
 }
 
 /// Restores `backup`, or rebuilds the store without one.
-fn lose_store(model: &mut Model, backup: Option<&Store>) {
+pub fn lose_store(model: &mut Model, backup: Option<&Store>) {
     if let Some(backup) = backup {
         model.restore_store(backup);
     } else {
@@ -49,11 +49,11 @@ fn list_holders(model: &Model) -> Vec<usize> {
     (0..model.nodes.len()).filter(|index| model.nodes[*index].inventory.is_record_holder()).collect()
 }
 
-fn kill_nodes(model: &mut Model, nodes: impl IntoIterator<Item = usize>) {
+pub fn kill_nodes(model: &mut Model, nodes: impl IntoIterator<Item = usize>) {
     nodes.into_iter().for_each(|index| model.kill_node(index));
 }
 
-fn restart_nodes(model: &mut Model, nodes: impl IntoIterator<Item = usize>) {
+pub fn restart_nodes(model: &mut Model, nodes: impl IntoIterator<Item = usize>) {
     for index in nodes {
         model.kill_node(index);
         model.start_node(index);
@@ -65,14 +65,14 @@ fn iter_records(model: &Model) -> impl Iterator<Item = Record> {
     model.store.values().map(|bytes| Record::decode(bytes).unwrap())
 }
 
-fn find_host(model: &Model, index: usize) -> Option<HostRecord> {
+pub fn find_host(model: &Model, index: usize) -> Option<HostRecord> {
     iter_records(model).find_map(|record| match record {
         Record::Host(host) if host.host_nqn == get_host_nqn(index) => Some(host),
         _ => None,
     })
 }
 
-fn set_secret(model: &mut Model, host: usize) {
+pub fn set_secret(model: &mut Model, host: usize) {
     let secret = Some(HostSecret(SECRET.to_owned()));
     let request = api::HostSecretRequest { host_nqn: get_host_nqn(host), secret, revoke_previous: true };
     model.execute(Command::SetHostSecret(request)).unwrap();
@@ -283,8 +283,11 @@ fn command_that_no_node_has_saved_is_not_confirmed() {
     kill_nodes(&mut model, 0..3);
     model.run_for(SETTLE_TIME);
     let error = model.execute(Command::Cordon(request.clone())).unwrap_err();
-    assert!(error.kind == ErrorKind::Unavailable && error.message.contains("no node has saved"), "{error}");
-    restart_nodes(&mut model, [1]);
+    assert!(
+        error.kind == ErrorKind::Unavailable && error.message.contains("too few nodes have saved"),
+        "{error}"
+    );
+    restart_nodes(&mut model, 1..3);
     model.execute(Command::Cordon(request)).unwrap();
     lose_store(&mut model, None);
     assert_eq!(model.get_node(0).cordon_labels, ["patch"]);
@@ -391,7 +394,8 @@ fn suspected_restore_pauses_the_rollout_only_if_a_node_proves_it() {
         let backup = model.store.clone();
         if is_restored {
             (1..7).for_each(|index| model.change_node(index, |node| node.is_cut_off = true));
-            model.execute(build_start()).unwrap();
+            let error = model.execute(build_start()).unwrap_err();
+            assert!(error.message.contains("the change is committed"), "{error}");
         }
         kill_nodes(model, 0..7);
         (1..7).for_each(|index| model.nodes[index].is_cut_off = false);
@@ -427,7 +431,7 @@ fn orphan_on_a_retired_node_is_adopted_as_stale() {
     let backup = model.store.clone();
     lose_store(&mut model, Some(&backup));
     // Without this member the volume waits for every node, and then adopts the orphans.
-    model.execute(Command::RemoveNode { node: get_name(2), force: true }).unwrap();
+    delete_unheard_node(&mut model, 2);
     let orphan = UnassignedReplica {
         disk: Default::default(),
         volume,
@@ -586,6 +590,8 @@ fn host_that_was_deleted_without_a_tombstone_returns_without_its_secret() {
     delete_host(&mut model, 0);
     model.run_for(SETTLE_TIME);
     model.store.retain(|key, _| !matches!(key, RecordKey::Tombstone(_)));
+    // The leader adds the missing tombstone once every node has reported.
+    model.kill_node(2);
     model.restart_controller();
     model.run_for(SETTLE_TIME);
     lose_store(&mut model, Some(&backup));

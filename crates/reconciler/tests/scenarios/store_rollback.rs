@@ -23,6 +23,15 @@ pub fn wait_for_recovery(model: &mut Model) {
     model.wait_until_healthy();
 }
 
+/// Deletes a node that has not reported since a restore, which needs consent to the loss of data.
+pub fn delete_unheard_node(model: &mut Model, index: usize) {
+    let (node, request) = (get_name(index), api::ReplaceNodeRequest { accept_data_loss: true });
+    let removal = Command::RemoveNode { node: node.clone(), force: true };
+    assert_eq!(model.execute(removal.clone()).unwrap_err().kind, ErrorKind::Unsafe);
+    model.submit(Command::ReplaceNode { node, request });
+    model.execute(removal).unwrap();
+}
+
 fn assert_message_contains(model: &Model, fragment: &str) {
     let message = model.get_volume().message.unwrap();
     assert!(message.contains(fragment), "{message}");
@@ -145,7 +154,7 @@ fn recover_with_dead_node(dead_node: usize) -> Model {
 fn forced_removal_of_the_dead_node_ends_the_wait_for_all_nodes() {
     for dead_node in [0, 4] {
         let mut model = recover_with_dead_node(dead_node);
-        model.execute(Command::RemoveNode { node: get_name(dead_node), force: true }).unwrap();
+        delete_unheard_node(&mut model, dead_node);
         model.wait_until_healthy();
     }
 }
@@ -165,7 +174,7 @@ fn volume_whose_member_was_removed_waits_for_all_nodes() {
     [0, 4].into_iter().for_each(|index| model.kill_node(index));
     model.restore_store(&backup);
     model.run_for(Duration::from_secs(10));
-    model.execute(Command::RemoveNode { node: get_name(0), force: true }).unwrap();
+    delete_unheard_node(&mut model, 0);
     model.restart_controller();
     model.run_for(Duration::from_secs(10));
     assert_message_contains(&model, "may be on node-4;");
@@ -336,9 +345,7 @@ fn second_recovery_from_one_backup_reuses_no_identifier_that_no_node_reports() {
         model.restore_store(&backup);
         nodes.into_iter().for_each(|index| model.start_node(index));
         model.run_for(Duration::from_secs(10));
-        let request =
-            api::HostSecretRequest { host_nqn: get_host_nqn(0), secret: None, revoke_previous: false };
-        model.execute(Command::SetHostSecret(request)).unwrap();
+        model.execute(build_override()).unwrap();
         model.apply(vec![build_spec("new", &nodes)]).unwrap();
         model.run_for(Duration::from_secs(1));
         let record = &model.nodes[nodes[0]].assignments.values().last().unwrap().record;
@@ -387,7 +394,7 @@ fn no_node_is_retired_before_every_node_has_reported_to_one_leader() {
     model.run_for(Duration::from_secs(10));
     assert_eq!(model.get_node(3).state, NodeState::Drained);
     assert!(has_warning(&model, "may be known to node-4;"));
-    model.execute(Command::RemoveNode { node: get_name(4), force: true }).unwrap();
+    delete_unheard_node(&mut model, 4);
     model.wait_for_state(&[3], NodeState::Retired);
 }
 

@@ -29,11 +29,20 @@ impl World {
 
     /// Runs `voldrain replace node` until it succeeds. It accepts no loss of data.
     pub fn declare_disk_lost(&mut self, index: usize) -> Result<(), Failure> {
+        self.replace_offline_node(index, false)
+    }
+
+    /// Runs `voldrain replace node --accept-data-loss` until it succeeds.
+    pub fn give_up_disk(&mut self, index: usize) -> Result<(), Failure> {
+        self.replace_offline_node(index, true)
+    }
+
+    fn replace_offline_node(&mut self, index: usize, accept_data_loss: bool) -> Result<(), Failure> {
         let name = get_node_name(index);
         self.wait_for_reconciler(|reconciler| {
             reconciler.get_node(&name).is_ok_and(|node| node.online).then(|| format!("{name} is online"))
         })?;
-        let request = api::ReplaceNodeRequest { accept_data_loss: false };
+        let request = api::ReplaceNodeRequest { accept_data_loss };
         self.run_command(|world| world.submit_command(Command::ReplaceNode { node: name.clone(), request }))
             .map(drop)
     }

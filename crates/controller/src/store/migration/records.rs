@@ -78,6 +78,7 @@ fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
             last_node,
             last_host,
             is_proven: true,
+            has_abandoned_node: false,
         }),
     }
 }

@@ -57,5 +57,6 @@ define_schema! {
         3 => last_host: u32,
         4 => is_proven: bool,
         5 => has_unheard_nodes: bool,
+        120 => has_abandoned_node: bool,
     }
 }

@@ -1,0 +1,117 @@
+//! Whether giving up a disk may lose an acknowledged write. Only `accept_data_loss` overrides the answer.
+
+use voldrain_api::{ApiError, ErrorKind, VolumeHealth};
+use voldrain_types::{DiskKey, Member, NodeId};
+
+use crate::state::{ClusterState, Volume};
+
+const MAX_LISTED_VOLUMES: usize = 10;
+
+/// The disks that a command or an automatic step gives up.
+#[derive(Clone, Copy)]
+pub(crate) struct DiskLoss {
+    pub node: NodeId,
+    /// `None` for all disks of the node.
+    pub disk: Option<DiskKey>,
+    /// A disk with old data takes their place.
+    pub has_old_successor: bool,
+}
+
+impl DiskLoss {
+    pub fn of_node(node: NodeId) -> Self {
+        Self { node, disk: None, has_old_successor: false }
+    }
+
+    pub fn of_disk(node: NodeId, disk: DiskKey) -> Self {
+        Self { disk: Some(disk), ..Self::of_node(node) }
+    }
+
+    fn iter_volumes(self, cluster: &ClusterState) -> impl Iterator<Item = &Volume> {
+        cluster.iter_node_volumes(&cluster.nodes[&self.node]).filter(move |volume| {
+            volume.get_record().find_member(self.node).is_some_and(|member| {
+                self.disk.is_none_or(|disk| disk == member.disk)
+                    && (self.has_old_successor || !cluster.is_disk_lost(member))
+            })
+        })
+    }
+
+    /// Returns why the other members of `volume` are not proven to hold every write.
+    fn find_volume_risk(self, cluster: &ClusterState, volume: &Volume) -> Option<String> {
+        let record = volume.get_record();
+        let others = || record.members.iter().filter(|member| member.node != self.node);
+        let is_old =
+            |member: &&Member| member.role.is_required() && cluster.is_unverified_successor(volume, member);
+        if cluster.is_unconfirmed(record.id)
+            && (cluster.may_lack_records_of_other_nodes(self.node)
+                // One member can have continued alone.
+                || record.min_copies == 1 && !cluster.nodes[&self.node].has_reported())
+        {
+            Some(format!("{}, so its record may be outdated", cluster.record.history.describe_rollback()))
+        } else if !record.is_initialized() && !cluster.is_unconfirmed(record.id) {
+            // No target acknowledges a write before its record is initialized.
+            None
+        } else if cluster.count_proven_copies(volume, |member| member.node != self.node) == 0 {
+            let defects = others().filter_map(|member| {
+                let defect = cluster.find_copy_defect(volume, member)?;
+                Some(format!("{} {}", cluster.get_node_name(member.node), defect.describe()))
+            });
+            let description = Vec::from_iter(defects).join(", and ");
+            Some(if description.is_empty() { "no other replica has them".to_owned() } else { description })
+        } else if self.has_old_successor
+            && record.iter_required_members().any(|member| member.node == self.node)
+        {
+            // Two old members would outvote an absent current one.
+            let name = cluster.get_node_name(others().find(is_old)?.node);
+            Some(format!("{name} has an old disk too"))
+        } else {
+            None
+        }
+    }
+
+    /// Returns why some acknowledged write may have no copy on another disk.
+    pub fn find_risk(self, cluster: &ClusterState) -> Option<String> {
+        let node_name = cluster.get_node_name(self.node);
+        if cluster.may_hold_unknown_volumes(self.node) {
+            return Some(format!(
+                "{}, and node {node_name} has not reported since, so it may hold the last copy of writes that no \
+                 record shows",
+                cluster.record.history.describe_rollback()
+            ));
+        }
+        let risks = Vec::from_iter(self.iter_volumes(cluster).filter_map(|volume| {
+            Some((volume.get_record().name.as_str(), self.find_volume_risk(cluster, volume)?))
+        }));
+        let (name, cause) = risks.first()?;
+        let listed = Vec::from_iter(risks.iter().take(MAX_LISTED_VOLUMES).map(|(name, _)| *name)).join(", ");
+        let ellipsis = if risks.len() > MAX_LISTED_VOLUMES { ", ..." } else { "" };
+        Some(format!(
+            "no other node is known to hold a current copy of {} volumes of node {node_name} ({listed}{ellipsis}): it \
+             may hold the last copy of some writes of volume {name}, because {cause}",
+            risks.len()
+        ))
+    }
+
+    /// For a command that takes `--accept-data-loss`.
+    pub fn check_other_copies(self, cluster: &ClusterState) -> Result<(), ApiError> {
+        let Some(risk) = self.find_risk(cluster) else { return Ok(()) };
+        let remedy =
+            "start this node or the other nodes with their recorded disks, or pass --accept-data-loss";
+        Err(ApiError::new(ErrorKind::Unsafe, format!("{risk}; {remedy}")))
+    }
+
+    /// Whether the leader may accept the loss by itself, because each volume serves with `min_copies` elsewhere.
+    pub fn is_harmless(self, cluster: &ClusterState) -> bool {
+        let serves_elsewhere = |volume: &Volume| {
+            let record = volume.get_record();
+            let is_ready_elsewhere = |member: &&Member| {
+                member.node != self.node
+                    && cluster.nodes[&member.node].is_reachable()
+                    && volume.is_member_ready(member)
+            };
+            matches!(volume.health, VolumeHealth::Healthy | VolumeHealth::Degraded)
+                && record.iter_required_members().filter(is_ready_elsewhere).count()
+                    >= usize::from(record.min_copies)
+        };
+        self.iter_volumes(cluster).all(serves_elsewhere) && self.find_risk(cluster).is_none()
+    }
+}

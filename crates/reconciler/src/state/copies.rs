@@ -1,0 +1,116 @@
+//! Which replicas count as copies. Every command and automatic step that gives up a disk or a replica asks this module.
+//!
+//! A copy counts only on evidence that this leader has, so a change of leader can only turn a success into a refusal.
+
+use voldrain_types::{Member, NodeId};
+
+use super::{ClusterState, Node, Volume};
+use crate::coverage::count_write_copies;
+
+/// Why a member is not proven to hold the writes that its role promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CopyDefect {
+    DiskLost,
+    DiskRefused,
+    DiskMissing,
+    Unreported,
+    Failed,
+    Incomplete,
+    /// It is on a disk that has replaced the recorded one, and has not been made identical to the others.
+    Unverified,
+    /// A reboot may have erased it, or may at any moment.
+    Ephemeral,
+}
+
+impl CopyDefect {
+    /// Returns a predicate whose subject is the member's node.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::DiskLost => "has a disk that is declared lost",
+            Self::DiskRefused => "has connected with a disk that is refused",
+            Self::DiskMissing => "has a missing disk",
+            Self::Unreported => "has not reported its replica to this leader",
+            Self::Failed => "has a failed replica",
+            Self::Incomplete => "has an incomplete replica",
+            Self::Unverified => "has a replaced disk that has not caught up",
+            Self::Ephemeral => "has an ephemeral disk, and is offline or retired",
+        }
+    }
+}
+
+impl ClusterState {
+    pub fn find_copy_defect(&self, volume: &Volume, member: &Member) -> Option<CopyDefect> {
+        let node = &self.nodes[&member.node];
+        let is_retired = node.is_retiring() && !member.role.is_required();
+        self.find_data_defect(volume, member).or_else(|| {
+            (node.record.has_ephemeral_disks && (is_retired || !node.is_reachable()))
+                .then_some(CopyDefect::Ephemeral)
+        })
+    }
+
+    fn find_data_defect(&self, volume: &Volume, member: &Member) -> Option<CopyDefect> {
+        let node = &self.nodes[&member.node];
+        Some(match volume.find_replica_status(member) {
+            _ if self.is_disk_lost(member) => CopyDefect::DiskLost,
+            _ if node.observed.has_refused_process && !node.is_reachable() => CopyDefect::DiskRefused,
+            None => CopyDefect::Unreported,
+            Some(_) if node.get_disk_health(member.disk).is_none() => CopyDefect::DiskMissing,
+            Some(status) if status.is_failed() => CopyDefect::Failed,
+            Some(_) if volume.is_incomplete(member) || volume.is_unfinished(member) => CopyDefect::Incomplete,
+            Some(_) if self.is_unverified_successor(volume, member) => CopyDefect::Unverified,
+            Some(_) => return None,
+        })
+    }
+
+    /// Whether `member` is on a successor disk and has not been made identical to the others yet.
+    pub fn is_unverified_successor(&self, volume: &Volume, member: &Member) -> bool {
+        self.nodes[&member.node].record.has_unverified_disk
+            && !volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
+    }
+
+    /// Returns the smallest number of proven copies that any acknowledged write has on the members that `is_kept`.
+    pub fn count_proven_copies(&self, volume: &Volume, is_kept: impl Fn(&Member) -> bool) -> usize {
+        count_write_copies(&volume.stored, |member| {
+            is_kept(member) && self.find_copy_defect(volume, member).is_none()
+        })
+    }
+
+    /// Returns the nodes whose ephemeral disks hold a dropped replica that some write needs for `min_copies` copies.
+    pub(super) fn list_needed_ephemeral_nodes(&self, volume: &Volume) -> Vec<NodeId> {
+        let record = volume.get_record();
+        let is_needed = |member: &&Member| {
+            self.nodes[&member.node].record.has_ephemeral_disks
+                && !member.role.is_required()
+                && matches!(self.find_data_defect(volume, member), None | Some(CopyDefect::Unreported))
+                && self.count_proven_copies(volume, |other| other != *member) < record.min_copies.into()
+        };
+        record.members.iter().filter(is_needed).map(|member| member.node).collect()
+    }
+
+    /// Whether the node's inventory may have records that a rollback has removed from the store.
+    fn has_unread_inventory(&self, node: &Node) -> bool {
+        self.record.history.has_unheard_nodes() && !node.has_reported() && !node.record.disks.is_lost()
+    }
+
+    /// Whether a newer record of an unconfirmed volume may be, or may have been, on another node than `id`.
+    pub fn may_lack_records_of_other_nodes(&self, id: NodeId) -> bool {
+        self.record.history.recovery.is_some_and(|recovery| recovery.has_abandoned_node)
+            || self.nodes.values().any(|node| node.record.id != id && self.has_unread_inventory(node))
+    }
+
+    /// Whether the node may hold the only copy of a volume that the store lacks. If a restore is only suspected, and no
+    /// other node has seen a lost revision, this one is merely dead.
+    pub fn may_hold_unknown_volumes(&self, id: NodeId) -> bool {
+        self.has_unread_inventory(&self.nodes[&id])
+            && (!self.record.history.is_suspected || self.may_lack_records_of_other_nodes(id))
+    }
+
+    /// Call it before the node's disks are superseded.
+    pub fn record_abandoned_inventory(&mut self, id: NodeId) {
+        if self.has_unread_inventory(&self.nodes[&id])
+            && let Some(recovery) = &mut self.record.history.recovery
+        {
+            recovery.has_abandoned_node = true;
+        }
+    }
+}
