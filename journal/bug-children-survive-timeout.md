@@ -10,6 +10,9 @@ abort`.
 **Fix.** It stops and then kills the shell's descendants. What has detached itself or runs remotely is covered by the
 node staying retired ([the abort](bug-skip-running-command.md)).
 
+The runner reports the timeout, after which no restart counts as the command's success. The node needs `retry` or `release`
+(`restart_after_a_timeout_of_the_command_needs_an_operator`).
+
 **Rejected.** In a process group of its own, an ssh that prompts on the terminal is stopped silently until the timeout.
 
 **Tests.** `timeout_kills_the_descendants_of_a_command_and_abort_waits_for_the_operator`.

@@ -20,3 +20,4 @@ to stop, fails the rollout.
 
 **Tests.** `node_whose_command_failed_is_done_only_after_the_command_has_succeeded`,
 `pause_of_a_failed_rollout_lasts_until_it_is_resumed`, `each_event_in_each_phase_has_the_outcome_of_the_table`.
+`crash_after_the_loss_of_the_runner_does_not_count_as_a_patch` is the expected failure for the undecidable case.

@@ -193,6 +193,8 @@ pub enum RolloutAction {
         runner: Option<String>,
         message: String,
     },
+    /// The runner has given the command up, and a remote part may still run. No restart then counts as its success.
+    CommandTimedOut { node: String, runner: String },
     /// The runner sent `command-started`, and then did not run the command.
     CommandCancelled { node: String, runner: String },
     CheckPassed {

@@ -21,7 +21,7 @@ pub enum CommandResult {
         message: String,
         restart_deadline: Option<Instant>,
     },
-    /// A remote part may still run, so nothing is reported, and the start becomes unresolved.
+    /// A remote part may still run, so the start becomes unresolved.
     TimedOut,
     CheckPassed,
     CheckFailed {

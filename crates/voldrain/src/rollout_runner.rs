@@ -179,8 +179,8 @@ impl RolloutRunner {
                 }
                 if !self.timed_out_nodes.is_empty() {
                     bail!(Incomplete(format!(
-                        "the command exceeded --command-timeout {} on {}; a node stays retired until its \
-                         next restart, `voldrain rollout retry` or `voldrain rollout release`",
+                        "the command exceeded --command-timeout {} on {}; a node stays retired until \
+                         `voldrain rollout retry` or `voldrain rollout release`",
                         format_duration(self.rollout.settings.get_command_timeout()),
                         format_list(&self.timed_out_nodes)
                     )));
@@ -226,9 +226,8 @@ impl RolloutRunner {
                 RolloutAction::CheckFailed { node: node.clone(), runner, message }
             }
             CommandResult::TimedOut => {
-                self.busy_nodes.remove(&node);
-                self.timed_out_nodes.insert(node);
-                return;
+                self.timed_out_nodes.insert(node.clone());
+                RolloutAction::CommandTimedOut { node: node.clone(), runner: self.claim.get_id() }
             }
         };
         self.unreported_results.push_back((node, action));

@@ -74,6 +74,8 @@ pub struct RolloutEntry {
     pub is_repeated: bool,
     /// It has restarted, and another label has kept it from catching up. Later waves do not wait for it.
     pub is_deferred: bool,
+    /// Its runner has given up the command that is `Started`, so only an operator resolves it.
+    pub has_timed_out: bool,
 }
 
 impl RolloutEntry {
@@ -86,6 +88,7 @@ impl RolloutEntry {
             intermediate_run: None,
             is_repeated: false,
             is_deferred: false,
+            has_timed_out: false,
         }
     }
 
@@ -177,16 +180,19 @@ impl RolloutRecord {
 
     /// Only the holder of a claim is known to be alive, and to report the outcome of a command that it started.
     pub(crate) fn has_live_command(&self, entry: &RolloutEntry) -> bool {
-        matches!(&entry.step, RolloutStep::Started { runner_id: Some(id), .. } if self.get_runner_id() == Some(id))
+        matches!(entry.step, RolloutStep::Started { runner_id: Some(_), .. })
+            && self.get_phase(entry) == RolloutNodePhase::Executing
     }
 
-    /// A start is unresolved once its runner no longer holds the claim.
+    /// A start is unresolved once its runner no longer holds the claim, or has given it up.
     pub(crate) fn get_phase(&self, entry: &RolloutEntry) -> RolloutNodePhase {
         match &entry.step {
             RolloutStep::Pending => RolloutNodePhase::Pending,
             RolloutStep::Draining => RolloutNodePhase::Draining,
             RolloutStep::Ready => RolloutNodePhase::Ready,
-            RolloutStep::Started { runner_id, .. } if runner_id.as_deref() == self.get_runner_id() => {
+            RolloutStep::Started { runner_id, .. }
+                if runner_id.as_deref() == self.get_runner_id() && !entry.has_timed_out =>
+            {
                 RolloutNodePhase::Executing
             }
             RolloutStep::Started { .. } => RolloutNodePhase::Unresolved,

@@ -11,6 +11,7 @@ const MAX_MESSAGE_BYTES: usize = 512;
 enum CommandOutcome {
     Succeeded,
     Failed(String),
+    TimedOut,
     /// The runner never ran the command.
     Cancelled,
 }
@@ -175,6 +176,13 @@ impl Pass<'_> {
                 Some(runner),
                 CommandOutcome::Cancelled,
             )?,
+            RolloutAction::CommandTimedOut { node, runner } => self.record_command_outcome(
+                actor,
+                &mut rollout,
+                &node,
+                Some(runner),
+                CommandOutcome::TimedOut,
+            )?,
             RolloutAction::CheckPassed { node, runner } => {
                 rollout.check_runner(runner.as_deref())?;
                 self.record_check_outcome(actor, &mut rollout, &node, None)?;
@@ -293,6 +301,7 @@ impl Pass<'_> {
                 self.record_intermediate_run(entry);
                 (entry.step, entry.message) = (RolloutStep::Restarting { run }, None);
             }
+            CommandOutcome::TimedOut => entry.has_timed_out = true,
             // A label that an operator has removed meanwhile stays removed, and pauses the rollout.
             CommandOutcome::Cancelled => entry.step = RolloutStep::Draining,
             CommandOutcome::Failed(message) => {

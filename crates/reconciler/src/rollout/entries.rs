@@ -90,7 +90,7 @@ impl Pass<'_> {
         let step_after_restart = rollout.get_step_after_restart();
         let entry = &mut rollout.entries[index];
         let node = &self.cluster.nodes[&entry.node];
-        if node.record.run != entry.intermediate_run.unwrap_or(start_run) {
+        if !entry.has_timed_out && node.record.run != entry.intermediate_run.unwrap_or(start_run) {
             (entry.step, entry.message) = (step_after_restart, None);
             entry.intermediate_run = Some(node.record.run);
             let message =
@@ -98,9 +98,8 @@ impl Pass<'_> {
             self.log(None, Some(entry.node), message);
         } else if !node.is_reachable() {
             self.skip_late_node(rollout, index, NodeCondition::NotRestarted);
-        } else if entry.intermediate_run.is_some() {
-            entry.message =
-                Some("it restarted while its command went on, so `release` counts it as done".into());
+        } else if node.record.run != start_run {
+            entry.message = Some("it has restarted, which does not show that its command succeeded; `release` counts it as done".into());
         }
     }
 

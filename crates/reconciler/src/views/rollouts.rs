@@ -124,8 +124,8 @@ fn describe_unresolved_starts(cluster: &ClusterState, rollout: &RolloutRecord) -
     let names = cluster.abbreviate_node_names(unresolved.map(|entry| entry.node));
     (!names.is_empty()).then(|| {
         format!(
-            "rollout {} has no result for the command that a former runner started on {names}, and waits for \
-             the restart; once the command is certain not to be running, `voldrain rollout retry` runs it \
+            "rollout {} has no result for the command that was started on {names}; \
+             once the command is certain not to be running, `voldrain rollout retry` runs it \
              again, and `voldrain rollout release` returns the node to service",
             rollout.label
         )

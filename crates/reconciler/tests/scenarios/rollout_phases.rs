@@ -22,6 +22,7 @@ enum Event {
     Start,
     Succeed,
     Fail,
+    TimeOut,
     PassCheck,
     /// The runner renews its claim, so its command is still running.
     Renew,
@@ -90,6 +91,7 @@ impl Scenario {
             Start => Some(RolloutAction::CommandStarted { node, runner }),
             Succeed => Some(RolloutAction::CommandSucceeded { node, runner }),
             Fail => Some(RolloutAction::CommandFailed { node, runner, message: "exit code 100".into() }),
+            TimeOut => Some(RolloutAction::CommandTimedOut { node, runner: RUNNER.into() }),
             PassCheck => Some(RolloutAction::CheckPassed { node, runner }),
             Renew => Some(RolloutAction::RenewClaim { runner: RUNNER.into() }),
             LoseRunner => Some(RolloutAction::ReleaseClaim { runner: RUNNER.into() }),
@@ -443,4 +445,23 @@ fn final_rebalance_names_the_nodes_that_it_waits_for_and_ignores_cordoned_ones()
     model.cordon(&[3], "repair");
     model.run_for(Duration::from_millis(200));
     assert_eq!(model.get_rollout().message, None);
+}
+
+#[test]
+fn restart_after_a_timeout_of_the_command_needs_an_operator() {
+    for (event, expected) in [(Retry, "ready+"), (Release, "done")] {
+        let mut scenario =
+            Scenario::with_events(Default::default(), &[Start, TimeOut, LoseRunner, Restart, Rerun]);
+        assert_eq!(scenario.describe_settled_node(), "unresolved+");
+        scenario.apply_events(&[event]);
+        assert_eq!(scenario.describe_node(), expected);
+    }
+}
+
+/// The controller sees the same as for a command that rebooted the node after its runner was lost.
+#[test]
+#[should_panic(expected = "a crash counts as the command's success")]
+fn crash_after_the_loss_of_the_runner_does_not_count_as_a_patch() {
+    let mut scenario = Scenario::with_events(Default::default(), &[Start, LoseRunner, Crash, Boot]);
+    assert_ne!(scenario.describe_settled_node(), "done", "a crash counts as the command's success");
 }

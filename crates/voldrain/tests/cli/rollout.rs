@@ -516,7 +516,12 @@ async fn timeout_kills_the_descendants_of_a_command_and_abort_waits_for_the_oper
     })
     .await;
 
-    wait_for_node_in_phase(&workspace, "unresolved").await;
+    workspace.run_ok("cluster kill --dir cluster node-2").await;
+    workspace.run_ok("cluster start --dir cluster node-2").await;
+    wait_until("the restart does not resolve the start", async || {
+        get_rollout(&workspace).await["message"].to_string().contains("unresolved: it has restarted")
+    })
+    .await;
     let outcome = workspace.run("rollout abort --label patch").await.expect_exit_code(3);
     assert!(outcome.stderr.contains("node-2 (its command may still stop it"), "{outcome:?}");
     assert_eq!(workspace.get_node("node-2").await["state"], "retired");

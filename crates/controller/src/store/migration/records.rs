@@ -232,5 +232,6 @@ fn convert_rollout_entry(entry: v1::RolloutEntry) -> RolloutEntry {
         intermediate_run: None,
         is_repeated: false,
         is_deferred: false,
+        has_timed_out: false,
     }
 }

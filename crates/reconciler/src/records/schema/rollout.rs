@@ -88,6 +88,7 @@ define_schema! {
         100 => intermediate_run: Option<u64>,
         101 => is_repeated: bool,
         102 => is_deferred: bool,
+        103 => has_timed_out: bool,
     }
 
     oneof RolloutStep for crate::RolloutStep {
