@@ -4,7 +4,7 @@
 
 **Cause.** A verdict needs a repeated report, or one after the nodes have settled, and a target reports only changes. A target without a log could not leave a degraded link either.
 
-**Fix.** The leader reads a report of a failed link between running nodes again every 500 ms. A target without a log fails over to a member that reaches all others. The message tells a running member from a stopped one.
+**Fix.** The leader reads a report of a failed link between running nodes again every 500 ms. A target without a log fails over to a member that reaches all others, and leaves a degraded node. The message tells a running member from a stopped one.
 
 A member that no other reaches after a power loss is [awaited](bug-disk-images.md), because it may have the only current disk. The third script therefore shows a wait with its remedy.
 

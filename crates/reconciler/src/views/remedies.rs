@@ -98,9 +98,10 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
     }
 
     // With every other required member intact, the absent one may be the one faulty disk.
+    let is_running = |member: &Member| cluster.nodes[&member.node].is_reachable();
     let declaration = match required[..] {
         [member]
-            if (!cluster.nodes[&member.node].is_reachable() || is_disk_closed(member))
+            if (!is_running(member) || is_disk_closed(member) || !volume.has_storage_failed(member))
                 && !intact.is_empty()
                 && intact.len() + 1 == record.iter_required_members().count()
                 && !has_trusted_member =>
@@ -112,7 +113,8 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
                 }
                 false => format!("replace node {node}"),
             };
-            Some(format!("if the disk of {node} is lost, run `voldrain {command}`"))
+            let stop = if is_running(member) && !is_disk_closed(member) { "stop it and " } else { "" };
+            Some(format!("if the disk of {node} is lost, {stop}run `voldrain {command}`"))
         }
         _ => None,
     };

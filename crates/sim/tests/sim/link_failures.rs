@@ -1,5 +1,6 @@
 //! A cut link gets its verdict although the target's report never changes again.
 
+use voldrain_api::Role;
 use voldrain_sim::Machine::{Controller, Node};
 use voldrain_sim::{Settings, VolumeShape, World};
 
@@ -61,4 +62,40 @@ fn target_that_cannot_compare_all_members_after_a_power_loss_moves_to_one_that_c
             world.run_for(seconds(10))
         });
     }
+}
+
+#[test]
+fn member_that_is_isolated_after_a_power_loss_is_named_with_its_remedy() {
+    check_resumption(2, |world| {
+        write_block(world, 0)?;
+        (0..3).for_each(|node| world.cut_power(node));
+        (1..3).for_each(|node| cut_link(world, 0, node));
+        (0..3).for_each(|node| world.start_node(node));
+        let remedy = "stop it and run `voldrain replace node node-0`";
+        world.wait_for_volume(|volume| {
+            volume.message.as_ref().is_some_and(|message| message.contains(remedy))
+        })?;
+        world.lose_disk(0);
+        world.declare_disk_lost(0)?;
+        read_block(world, 0)?;
+        world.heal_network();
+        world.start_with_empty_disk(0);
+        Ok(())
+    });
+}
+
+#[test]
+fn catch_up_prefers_a_source_that_it_reaches() {
+    check_script(|world| {
+        world.kill_node(2);
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        // Node 1 would be the first choice, because it has no target.
+        cut_link(world, 1, 2);
+        world.start_node(2);
+        wait_for_role(world, 2, Role::Syncing)?;
+        let start = world.get_time();
+        wait_for_role(world, 2, Role::InSync)?;
+        assert!(world.get_time() - start < seconds(4), "the copy took {:?}", world.get_time() - start);
+        Ok(())
+    });
 }
