@@ -408,6 +408,7 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         has_lost_records,
         lineage,
         source_positions,
+        backfilled_block_count,
     } = state;
     messages::Replica {
         id: id.0,
@@ -422,6 +423,7 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         damage,
         lost_blocks: Vec::new(),
         source_positions: encode_positions(source_positions),
+        backfilled_block_count: *backfilled_block_count,
         epoch_ends: encode_positions(&lineage.epoch_ends),
     }
 }
@@ -439,5 +441,6 @@ pub fn decode_state(replica: &messages::Replica) -> ReplicaState {
         has_lost_records: replica.has_lost_records,
         lineage: Lineage { epoch_ends: decode_positions(&replica.epoch_ends) },
         source_positions: decode_positions(&replica.source_positions),
+        backfilled_block_count: replica.backfilled_block_count,
     }
 }

@@ -152,7 +152,7 @@ impl Volume {
         self.replica.block_limit.raise_to(get_block_count(record));
         if let Some(member) = record.find_member(context.node) {
             self.replica.set_full(context, member.is_full());
-            self.catch_up.set_backfilling(member.is_backfilling());
+            self.catch_up.set_backfilling(member.is_backfilling(), self.replica.get_state(context));
             self.replica.has_status_change |= member.is_backfilling();
         }
         for start in record.iter_delta_starts() {

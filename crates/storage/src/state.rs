@@ -126,7 +126,8 @@ pub enum Record {
     },
     /// Stores copied blocks (`Data` and `Zeros`), each only if its stamp is at least the block's
     /// current stamp. A `Corrupt` extent has one block, replaces only a lower stamp, and makes the block fail
-    /// its checksum. Then raises `after` of the gaps within `progress`.
+    /// its checksum. Then raises `after` of the gaps within `progress`. In a delta without gaps, a `progress` from
+    /// block 0 up to its start sets `ReplicaState::backfilled_block_count`.
     ///
     /// A block whose stamp is unreadable stays corrupt unless `source` covers every stamp that it may have had.
     /// Without a `source` it is replaced, but not by a replay, which may find it unreadable for the first time.
@@ -168,6 +169,9 @@ pub struct ReplicaState {
     /// A source omits or sends the blocks that those entries wrote, so the blocks fit only a log that includes them.
     #[serde(skip)]
     pub source_positions: Vec<Position>,
+    /// Below this block, a delta also holds the writes up to its start.
+    #[serde(skip)]
+    pub backfilled_block_count: u64,
 }
 
 impl ReplicaState {
@@ -226,7 +230,13 @@ impl ReplicaState {
                 self.lineage = lineage.clone();
             }
             Record::Install { progress, source, .. } => {
-                progress.iter().for_each(|progress| self.raise_gaps(progress));
+                if let Some(progress) = progress {
+                    let is_backfill = self.delta_start.is_some_and(|start| start.sequence == progress.after);
+                    if is_backfill && progress.blocks.start == 0 && self.gaps.is_empty() {
+                        self.backfilled_block_count = progress.blocks.end;
+                    }
+                    self.raise_gaps(progress);
+                }
                 self.source_positions.extend(source.iter().flat_map(|source| &source.positions));
                 self.source_positions.sort_unstable_by(|first, second| second.cmp(first));
                 self.source_positions.dedup_by_key(|source| source.epoch);
@@ -270,6 +280,7 @@ impl ReplicaState {
         gaps.push(Gap { blocks: next_block..ALL_BLOCKS.end, after });
         if is_salvage {
             self.source_positions.clear();
+            self.backfilled_block_count = 0;
         }
         self.tail.clear();
         self.committed = to;

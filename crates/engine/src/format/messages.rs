@@ -209,6 +209,8 @@ pub struct Replica {
     pub source_positions: Vec<Position>,
     #[prost(message, repeated, tag = "13")]
     pub lost_blocks: Vec<Span>,
+    #[prost(uint64, tag = "80")]
+    pub backfilled_block_count: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

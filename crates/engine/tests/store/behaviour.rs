@@ -215,6 +215,7 @@ fn imported_state_survives_a_crash() {
         gap_end: get_position(10),
         has_lost_records: true,
         source_positions: vec![get_position(30)],
+        backfilled_block_count: 2,
         lineage: Lineage { epoch_ends: vec![Position::default()] },
     };
     let index = store.import_state(REPLICA, state.clone());

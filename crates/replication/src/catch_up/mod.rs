@@ -15,7 +15,7 @@ mod task;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use voldrain_storage::{ALL_BLOCKS, CopySource, Extent, LogIndex, Record, ReplicaState, Urgency};
+use voldrain_storage::{ALL_BLOCKS, CopySource, Extent, Gap, LogIndex, Record, ReplicaState, Urgency};
 use voldrain_types::{BLOCK_SIZE, Backoff, Member, ReplicaId, Role, SequenceNumber, Timestamp, VolumeRecord};
 
 use self::salvage::Salvage;
@@ -51,7 +51,7 @@ pub(crate) struct CatchUp {
     repairs: VecDeque<Range<u64>>,
     is_backfilling: bool,
     /// What a backfill has yet to copy. It is no gap, because the delta stays complete and required
-    /// meanwhile, so a restart begins again.
+    /// meanwhile. A restart continues at `ReplicaState::backfilled_block_count`.
     backfill_ranges: VecDeque<Range<u64>>,
     sources: SourceHistory,
     backoff: Backoff<20, 1000>,
@@ -82,10 +82,11 @@ impl CatchUp {
         self.repairs.iter().any(|repair| repair.start < blocks.end && blocks.start < repair.end)
     }
 
-    pub fn set_backfilling(&mut self, is_backfilling: bool) {
+    pub fn set_backfilling(&mut self, is_backfilling: bool, state: Option<&ReplicaState>) {
         self.is_backfilling = is_backfilling;
         if is_backfilling && self.backfill_ranges.is_empty() {
-            self.backfill_ranges.push_back(ALL_BLOCKS);
+            self.backfill_ranges
+                .push_back(state.map_or(0, |state| state.backfilled_block_count)..ALL_BLOCKS.end);
         }
     }
 
@@ -283,6 +284,14 @@ impl CatchUp {
             Task::FillGap { .. } => Stride::adapt(self.stride, &copy.blocks, copy.max_bytes, &result),
             Task::Repair { .. } | Task::RepairWrite { .. } | Task::Backfill { .. } => None,
         };
+        let progress = match copy.task {
+            Task::Backfill { end } => {
+                advance_first_range(&mut self.backfill_ranges, result.next_block);
+                let next_block = self.backfill_ranges.iter().map(|blocks| blocks.start).min();
+                next_block.map(|next_block| Gap { blocks: 0..next_block, after: end.sequence })
+            }
+            _ => progress,
+        };
         let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
         let index = replica.submit(context, Record::Install { extents: result.extents, progress, source });
         match copy.task {
@@ -293,7 +302,6 @@ impl CatchUp {
             }
             Task::Backfill { .. } => {
                 context.statistics.catch_up_bytes += data_bytes;
-                advance_first_range(&mut self.backfill_ranges, result.next_block);
                 if self.backfill_ranges.is_empty() {
                     replica.finish_backfill(context);
                 }

@@ -16,7 +16,7 @@ pub(super) enum Task {
     Repair { committed: Position },
     /// Copies the latest write of one corrupt block from a member that is not in sync, and may lack it.
     RepairWrite { committed: Position, write: CorruptWrite, accepts_holes: bool },
-    /// Copies the writes up to `end`, the start of this delta. No gap records its progress, so one
+    /// Copies the writes up to `end`, the start of this delta. Its progress is only a block index, so one
     /// source must cover all of them.
     Backfill { end: Position },
 }

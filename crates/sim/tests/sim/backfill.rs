@@ -84,3 +84,22 @@ fn a_backfill_waits_for_a_corrupt_block_until_it_is_written_again() -> Outcome {
         check_node_3_has_all_data(world)
     })
 }
+
+#[test]
+fn a_backfill_keeps_its_progress_across_a_restart() -> Outcome {
+    let volume_bytes = BLOCK_COUNT * 4096;
+    let mut world = lose_two_nodes(0)?;
+    world.locate_block(0, 1);
+    world.set_disk_delay(0, seconds(1) / 10..seconds(1) / 9);
+    world.evacuate(&[1])?;
+    world.run_until(seconds(30), |world| {
+        (world.get_coverage().catch_up_bytes < volume_bytes / 2).then(|| "half is not copied".to_owned())
+    })?;
+    world.kill_node(3);
+    let previous_bytes = world.get_coverage().catch_up_bytes;
+    world.start_node(3);
+    wait_for_role(&mut world, 3, Role::InSync)?;
+    let copied_bytes = world.get_coverage().catch_up_bytes - previous_bytes;
+    assert!((1..=volume_bytes * 3 / 4).contains(&copied_bytes), "{copied_bytes} bytes after the restart");
+    check_node_3_has_all_data(world)
+}
