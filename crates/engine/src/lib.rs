@@ -23,6 +23,7 @@ mod error;
 mod format;
 mod free_blocks;
 mod io;
+mod late_time;
 mod leak_collector;
 mod location;
 mod log;

@@ -94,7 +94,7 @@ pub struct DiskActivity {
     pub write_count: u64,
     /// The durable writes that took at most `FAST_WRITE_LATENCY`.
     pub fast_write_count: u64,
-    /// The time during which a host's request was on the disk for over `LATE_DISK_LATENCY`.
+    /// The time during which a host's request of any store was on the disk for over `LATE_DISK_LATENCY`.
     pub late_time: Duration,
     /// The bytes that all stores of the disk have read and written.
     pub transferred_bytes: u64,

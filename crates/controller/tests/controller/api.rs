@@ -207,6 +207,8 @@ async fn only_one_of_two_concurrent_creations_with_different_sizes_succeeds() {
     let results = tokio::join!(cluster.client.create_volume(&small), cluster.client.create_volume(&large));
     let ((Ok(volume), Err(error)) | (Err(error), Ok(volume))) = results else { panic!("{results:?}") };
     assert_eq!(error.get_kind(), Some(ErrorKind::Conflict));
+    let error = cluster.client.create_volume(&build_spec(16 << 20)).await.unwrap_err();
+    assert_eq!(error.get_kind(), Some(ErrorKind::Conflict));
     let repeated = cluster.client.create_volume(&build_spec(volume.size_bytes)).await.unwrap();
     assert_eq!((repeated.uuid, repeated.size_bytes), (volume.uuid, volume.size_bytes));
 }

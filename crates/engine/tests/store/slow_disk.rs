@@ -99,3 +99,33 @@ fn no_replica_pauses_for_5_s_on_a_disk_with_a_fifth_of_the_bandwidth() {
     let waits = measure_waits(Duration::from_millis(10), 5e6, Duration::from_secs(25));
     assert!(waits.max_pause < Duration::from_millis(4500), "{waits:?}");
 }
+
+#[test]
+fn late_time_is_that_of_the_disk_whichever_stores_wait() {
+    let disk = Disk::new();
+    let mut stores = [1, 2].map(|seed| {
+        Store::open_or_create(MemoryDisk::new(seed).open_root(), disk.clone(), StoreConfig::default())
+            .unwrap()
+    });
+    // Each store waits for 110 ms, of which 100 are late. The late periods overlap by 50 ms.
+    let mut requests = [Vec::new(), Vec::new()];
+    for now_ms in 0..300 {
+        for (index, store) in stores.iter_mut().enumerate() {
+            store.set_time(Duration::from_millis(now_ms));
+            let start_ms = 50 + 50 * index as u64;
+            if now_ms == 0 {
+                store.create_replica(ReplicaId(1), VolumeId(1));
+            } else if now_ms == start_ms {
+                commit_operation(store, ReplicaId(1), build_write(0, 1, 1));
+            }
+            requests[index].extend(std::iter::from_fn(|| store.poll_request()));
+            if !(start_ms..start_ms + 110).contains(&now_ms) {
+                requests[index].drain(..).for_each(|request| store.handle_completion(request.execute()));
+            }
+        }
+    }
+    for store in &stores {
+        let late_ms = store.get_disk_activity(Default::default()).late_time.as_millis();
+        assert!((145..=150).contains(&late_ms), "{late_ms} ms");
+    }
+}

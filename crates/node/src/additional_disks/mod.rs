@@ -126,6 +126,12 @@ impl AdditionalDisks {
         Ok(())
     }
 
+    /// Whether `disk` is at one of `paths`, and so will be opened at the next start.
+    pub fn is_listed(&self, disk: &AttachedDisk, paths: &[PathBuf]) -> bool {
+        let mut listed = paths.iter().filter_map(|path| self.paths.get(path)?.attached.as_ref());
+        listed.any(|other| other.get_id() == disk.get_id())
+    }
+
     pub fn list_found_disks(&self) -> Vec<FoundDisk> {
         let build_pending = |path: &PathBuf| FoundDisk {
             path: path.display().to_string(),

@@ -48,7 +48,10 @@ impl Node {
         let disks = self.additional_disks.borrow();
         let additional_disks = disks.iter_attached_disks().map(|attached| DiskStatistics {
             id: attached.get_id(),
-            space: self.compute_space(attached.usage),
+            space: match disks.is_listed(attached, &self.disk_paths.borrow().additional) {
+                true => self.compute_space(attached.usage),
+                false => DiskSpace { capacity_bytes: 0, ..self.compute_space(attached.usage) },
+            },
             health: attached.disk.get_health(),
         });
         NodeStatistics {

@@ -94,6 +94,12 @@ fn describe_recorded_disk(
             ),
         ),
         _ if !node.is_reachable() => return (DiskState::Offline, None),
+        (Some(DiskHealth::Working), _) if node.get_disk_capacity(key) == 0 => (
+            DiskState::Working,
+            format!(
+                "is not in `disks`, so the node's next start will not open it; list it again, or run `voldrain evacuate {argument}` and `voldrain delete disk {argument}`"
+            ),
+        ),
         (Some(DiskHealth::Working), _) => return (DiskState::Working, None),
         (Some(DiskHealth::Hung), _) => (DiskState::Hung, HUNG_MESSAGE.to_owned()),
         (Some(DiskHealth::Failed), _) => (

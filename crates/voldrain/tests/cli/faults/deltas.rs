@@ -141,11 +141,17 @@ async fn stalled_volume_leaves_a_retired_node_alone_until_it_is_uncordoned() {
 async fn volume_whose_survivor_returns_empty_names_the_retired_nodes_that_it_needs() {
     let fixture = Fixture::with_delta().await;
     fixture.control("kill", "node-0").await;
+    wait_until("node-0 is offline", async || fixture.workspace.get_node("node-0").await["online"] == false)
+        .await;
     fixture.erase_disk("node-0");
     fixture.start_replaced_node("node-0").await;
-    fixture.host.check_stall().await;
-    let message = fixture.workspace.get_json("get volumes v").await[0]["message"].to_string();
-    assert!(message.contains("node-1") && message.contains("node-2"), "{message}");
+    wait_until("the target has found no source", async || {
+        let message = fixture.workspace.get_json("get volumes v").await[0]["message"].to_string();
+        let has_names = message.contains("node-1") && message.contains("node-2");
+        assert!(has_names || !message.contains("is copying"), "{message}");
+        has_names && message.contains("to resume without loss")
+    })
+    .await;
     fixture.restart_wave().await;
     fixture.check_recovery().await;
 }

@@ -421,3 +421,19 @@ async fn disks_that_are_added_while_the_node_runs_share_its_cache() {
     let (first, second) = (read_bytes().await, read_bytes().await);
     assert!((0..2).any(|index| second[index] - first[index] > 8 * MIB), "the second pass was cached");
 }
+
+#[tokio::test]
+async fn disk_that_has_left_the_list_keeps_its_replica_and_takes_no_new_one() {
+    let mut fixture = Fixture::with_two_disks("--nodes 3").await;
+    set_disks(&fixture.workspace, "node-0", &["a"]);
+    wait_until("the disk has no capacity", async || {
+        wait_for_disk(&fixture.workspace, "node-0", "b", "working").await["capacity_bytes"] == 0
+    })
+    .await;
+    fixture.workspace.run_ok("create volume third --size 1MiB").await;
+    assert_eq!(fixture.count_replicas("node-0").await, json!([0, 2, 1]));
+    let warnings = fixture.workspace.get_json("status").await["warnings"].to_string();
+    assert!(warnings.contains("is not in `disks`"), "{warnings}");
+    fixture.host.write(0..10).await;
+    fixture.wait_for_other_volume().await;
+}
