@@ -34,6 +34,7 @@ pub(crate) struct Volume {
     verification: Option<Box<Verification>>,
     path_state: PathState,
     reported_condition: Option<ReplicaCondition>,
+    has_reported_lost_blocks: bool,
     /// The result of `list_nodes` under which the replicator has indexed this volume.
     pub indexed_nodes: Vec<NodeId>,
     /// Whether the replicator lists this volume for the next `advance`, and for the next tick.
@@ -61,6 +62,7 @@ impl Volume {
             verification: None,
             path_state: PathState::Inaccessible,
             reported_condition: None,
+            has_reported_lost_blocks: false,
             indexed_nodes: Vec::new(),
             is_woken: false,
             is_ticking: false,
@@ -288,6 +290,11 @@ impl Volume {
         }
     }
 
+    fn has_lost_blocks(&self, context: &Context) -> bool {
+        self.replica.get_state(context).is_some()
+            && context.store.find_lost_blocks(self.replica.id, 0).is_some()
+    }
+
     /// Leaves room in the queue for the repairs that reads wait for.
     fn request_lost_blocks(&mut self, context: &Context) {
         while let Some(first_block) = self.next_lost_block.filter(|_| self.catch_up.has_repair_capacity()) {
@@ -301,6 +308,7 @@ impl Volume {
     /// Acts on the events of this batch. Returns a deadline that cannot wait for the periodic tick.
     pub fn advance(&mut self, context: &mut Context) -> Option<Timestamp> {
         self.request_lost_blocks(context);
+        self.replica.has_status_change |= self.has_reported_lost_blocks && !self.has_lost_blocks(context);
         let deadline = self.with_target(context, |target, env| {
             target.advance(env);
             target.get_urgent_deadline(env)
@@ -349,10 +357,13 @@ impl Volume {
 
             Some(_) => ReplicaCondition::Untrusted,
         };
-        if self.reported_condition.replace(condition) != Some(condition) {
+        let has_lost_blocks = self.has_lost_blocks(context);
+        let has_changed =
+            std::mem::replace(&mut self.has_reported_lost_blocks, has_lost_blocks) != has_lost_blocks;
+        if self.reported_condition.replace(condition) != Some(condition) || has_changed {
             let fenced_epoch = state.map_or(Epoch::default(), |state| state.fenced_epoch);
-            let status =
-                ReplicaStatus { volume: self.record.id, replica: self.replica.id, fenced_epoch, condition };
+            let (volume, replica) = (self.record.id, self.replica.id);
+            let status = ReplicaStatus { volume, replica, fenced_epoch, condition, has_lost_blocks };
             context.outputs.push_back(Output::ReplicaStatus(status));
         }
     }

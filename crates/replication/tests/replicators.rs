@@ -48,6 +48,7 @@ struct Cluster {
     request_count: usize,
     /// How often a target has reported a member failed.
     failure_count: usize,
+    replica_statuses: Vec<voldrain_types::ReplicaStatus>,
     /// When each node opened a link.
     connect_times: Vec<(usize, Timestamp)>,
 }
@@ -159,6 +160,7 @@ impl Cluster {
             verify_reports: Vec::new(),
             request_count: 0,
             failure_count: 0,
+            replica_statuses: Vec::new(),
             connect_times: Vec::new(),
         };
         cluster.send_records();
@@ -241,6 +243,7 @@ impl Cluster {
                     self.replicators[connection.0 as usize].handle_reply(now, key, reply);
                 }
                 Output::HostResponse(response) => self.responses.push(response),
+                Output::ReplicaStatus(status) => self.replica_statuses.push(status),
                 Output::TargetStatus(status) => {
                     self.failure_count += status
                         .members

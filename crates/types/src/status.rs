@@ -109,6 +109,8 @@ pub struct ReplicaStatus {
     /// The newest epoch that the replica had seen. Updated only together with another field.
     pub fenced_epoch: Epoch,
     pub condition: ReplicaCondition,
+    /// It knows of corrupt blocks that no repair has replaced yet.
+    pub has_lost_blocks: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

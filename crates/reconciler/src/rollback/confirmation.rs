@@ -230,6 +230,7 @@ mod tests {
                 replica: ReplicaId(1),
                 fenced_epoch: Epoch(1),
                 condition,
+                has_lost_blocks: false,
             });
             assert_eq!(may_lack_acknowledged_writes(&replicas, min_copies), expected, "{conditions:?}");
         }

@@ -16,6 +16,7 @@ pub(crate) enum CopyDefect {
     Unreported,
     Failed,
     Incomplete,
+    LostBlocks,
     /// It is on a disk that has replaced the recorded one, and has not been made identical to the others.
     Unverified,
     /// A reboot may have erased it, or may at any moment.
@@ -31,6 +32,7 @@ impl CopyDefect {
             Self::DiskMissing => "has a missing disk",
             Self::Unreported => "has not reported its replica to this leader",
             Self::Failed => "has a failed replica",
+            Self::LostBlocks => "has corrupt blocks that wait for a repair",
             Self::Incomplete => "has an incomplete replica",
             Self::Unverified => "has a replaced disk that has not caught up",
             Self::Ephemeral => "has an ephemeral disk, and is offline or retired",
@@ -57,6 +59,7 @@ impl ClusterState {
             Some(_) if node.get_disk_health(member.disk).is_none() => CopyDefect::DiskMissing,
             Some(status) if status.is_failed() => CopyDefect::Failed,
             Some(_) if volume.is_incomplete(member) || volume.is_unfinished(member) => CopyDefect::Incomplete,
+            Some(status) if status.has_lost_blocks => CopyDefect::LostBlocks,
             Some(_) if self.is_unverified_successor(volume, member) => CopyDefect::Unverified,
             Some(_) => return None,
         })

@@ -45,6 +45,7 @@ pub struct ModelNode {
     pub blocks_outbound_links: bool,
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
+    pub has_lost_blocks: bool,
     /// The connected hosts in its heartbeats.
     pub stalled_connections: Vec<HostId>,
     /// Sent with its heartbeats.
@@ -543,6 +544,7 @@ impl Model {
             let Some(Assignment { record, should_prepare }) = node.assignments.get(&volume) else { continue };
             report.replicas.push(ReplicaStatus {
                 volume,
+                has_lost_blocks: node.has_lost_blocks,
                 replica: record.find_member(id).unwrap().replica,
                 fenced_epoch: Epoch(record.epoch.0 + node.fence_lead),
                 condition: if node.has_failed_storage {

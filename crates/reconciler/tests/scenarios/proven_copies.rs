@@ -256,3 +256,16 @@ fn restart_of_the_leader_turns_no_refusal_into_a_success() {
         "{refusal_count} refusals, {success_count} successes"
     );
 }
+
+#[test]
+fn replica_that_waits_for_the_repair_of_lost_blocks_is_no_copy() {
+    let mut model = Model::new(2, 2);
+    model.create_volume(&[1, 0]);
+    model.kill_node(0);
+    model.change_node(1, |node| node.has_lost_blocks = true);
+    model.run_for(OFFLINE_TIME);
+    assert_unsafe(model.execute(build_replacement(0, false)), "node-1 has corrupt blocks");
+    model.change_node(1, |node| node.has_lost_blocks = false);
+    model.run_for(Duration::from_secs(1));
+    model.execute(build_replacement(0, false)).unwrap();
+}

@@ -94,6 +94,10 @@ fn blocks_of_a_corrupt_leaf_that_writeback_replaces_are_repaired_without_a_read_
             std::iter::from_fn(|| store.poll_event()).any(|event| event == expected),
             "the blocks are corrupt"
         );
+        let statuses = cluster.replica_statuses.iter().filter(|status| status.replica == ReplicaId(1));
+        let mut reports = Vec::from_iter(statuses.map(|status| status.has_lost_blocks));
+        reports.dedup();
+        assert_eq!(reports, [false, true, false]);
     }
 }
 

@@ -160,6 +160,7 @@ impl NodeState {
             let is_new_epoch = self.epochs.insert(record.id, record.epoch) != Some(record.epoch);
             let member = record.find_member(self.id).expect("a node is assigned only its own volumes");
             report.replicas.push(ReplicaStatus {
+                has_lost_blocks: false,
                 volume: record.id,
                 replica: member.replica,
                 fenced_epoch: record.epoch,

@@ -1,0 +1,14 @@
+# A replica with lost blocks counted as a whole copy
+
+**Found by** a model that tested the core part: `core/corrupt-log-data-never-repaired`, `core/writeback-drops-corrupt-leaf`.
+
+**How it showed.** Both scripts end with `replace node` for the only node that has the blocks. Their fixes repair the blocks,
+but not while that node is offline.
+
+**Cause.** A replica did not report the blocks that it knows to be lost.
+
+**Fix.** `ReplicaStatus::has_lost_blocks` is a `CopyDefect`. **Cost:** if a block is lost on every other replica too, giving
+up a disk needs `--accept-data-loss` until the block is rewritten.
+
+**Tests.** `proven_copies::replica_that_waits_for_the_repair_of_lost_blocks_is_no_copy`, and the reports in
+`corrupt_blocks::blocks_of_a_corrupt_leaf_that_writeback_replaces_are_repaired_without_a_read_also_after_a_restart`.
