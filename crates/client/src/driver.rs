@@ -20,7 +20,7 @@ const MAX_MESSAGES_PER_TURN: usize = 256;
 pub(crate) enum Message {
     Submit(Request),
     GetStatus(oneshot::Sender<HostStatus>),
-    HasPath(VolumeKey, oneshot::Sender<bool>),
+    HasUsablePath(VolumeKey, oneshot::Sender<bool>),
     RefreshDiscovery,
     Close,
 }
@@ -90,8 +90,8 @@ impl Driver {
                     self.requests.start_request(now, &mut self.machine, request);
                 }
                 Poll::Ready(Some(Message::RefreshDiscovery)) => self.machine.refresh_discovery(now),
-                Poll::Ready(Some(Message::HasPath(volume, reply))) => {
-                    let _ = reply.send(self.machine.has_path(volume));
+                Poll::Ready(Some(Message::HasUsablePath(volume, reply))) => {
+                    let _ = reply.send(self.machine.has_usable_path(volume));
                 }
                 Poll::Ready(Some(Message::GetStatus(reply))) => {
                     let _ = reply.send(self.machine.get_status());

@@ -36,18 +36,20 @@ impl Host {
         Self { messages, topology, io_timeout }
     }
 
-    /// Waits up to `io_timeout` until a node reports namespace `nsid`.
+    /// Waits up to `io_timeout` until a node serves namespace `nsid`.
     pub async fn open_volume(&self, nsid: u32) -> Result<Volume, Error> {
-        let wait = self.wait_for_volume(|topology| topology.keys_by_nsid.get(&nsid).copied());
-        self.apply_timeout(&format!("no node reported NSID {nsid}"), wait).await
+        let wait = self.wait_for_volume(|topology| Vec::from_iter(topology.keys_by_nsid.get(&nsid).copied()));
+        self.apply_timeout(&format!("no node served NSID {nsid}"), wait).await
     }
 
-    /// Waits up to `io_timeout` until a node reports a namespace with `uuid`.
+    /// Waits up to `io_timeout` until a node serves a namespace with `uuid`.
     pub async fn open_volume_by_uuid(&self, uuid: Uuid) -> Result<Volume, Error> {
         let wait = self.wait_for_volume(|topology| {
-            topology.volumes.iter().filter(|(_, info)| info.uuid == uuid).map(|(key, _)| *key).max()
+            let mut volumes = Vec::from_iter(topology.volumes.iter().filter(|(_, info)| info.uuid == uuid));
+            volumes.sort_unstable_by_key(|(key, info)| std::cmp::Reverse((info.nsid, **key)));
+            volumes.into_iter().map(|(key, _)| *key).collect()
         });
-        self.apply_timeout(&format!("no node reported UUID {uuid}"), wait).await
+        self.apply_timeout(&format!("no node served UUID {uuid}"), wait).await
     }
 
     /// Waits up to `io_timeout` until every node in the discovery log is connected.
@@ -81,18 +83,19 @@ impl Host {
         reply.await.map_err(|_| Error::Closed)
     }
 
-    /// The topology also holds detached volumes, whose NSID never returns, so a path is required.
+    /// The topology also holds detached volumes, and a node without a controller still reports them. So it takes the
+    /// first of the listed volumes that has a usable path.
     async fn wait_for_volume(
         &self,
-        find_key: impl Fn(&Topology) -> Option<VolumeKey>,
+        list_keys: impl Fn(&Topology) -> Vec<VolumeKey>,
     ) -> Result<Volume, Error> {
         let mut topology = self.topology.clone();
         loop {
-            let key = find_key(&topology.borrow_and_update());
-            if let Some(key) = key
-                && self.call_driver(|reply| Message::HasPath(key, reply)).await?
-            {
-                return Ok(Volume::new(self.clone(), key));
+            let keys = list_keys(&topology.borrow_and_update());
+            for key in keys {
+                if self.call_driver(|reply| Message::HasUsablePath(key, reply)).await? {
+                    return Ok(Volume::new(self.clone(), key));
+                }
             }
             topology.changed().await.map_err(|_| Error::Closed)?;
         }

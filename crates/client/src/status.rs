@@ -54,6 +54,8 @@ pub struct DiscoveredNodes {
     pub subsystem_nqn: String,
     /// The NVMe/TCP endpoint of each node.
     pub endpoints: Vec<Endpoint>,
+    /// The port ID of each of `endpoints`. A node keeps it when its address changes.
+    pub port_ids: Vec<u16>,
 }
 
 /// Counters since the host started.

@@ -138,6 +138,27 @@ async fn reattached_volume_opens_under_its_new_nsid() {
 }
 
 #[tokio::test]
+async fn former_attachment_that_an_outdated_node_reports_is_not_opened() {
+    let (cluster, host, volume) = start_host().await;
+    cluster.update_cluster(|cluster| {
+        cluster.isolated_nodes.insert(2);
+        cluster.set_replicas(1, &[]);
+    });
+    wait_until(async || host.get_status().await.unwrap().volumes[0].paths.len() == 1).await;
+    let attach_volume = async {
+        // The driver answers in order, so by then the open has asked about the former attachment.
+        host.get_status().await.unwrap();
+        cluster.update_cluster(|cluster| {
+            cluster.reattach_volume(1, 2);
+            cluster.set_replicas(2, &[0, 1, 2]);
+            cluster.fail_over(2, 0);
+        });
+    };
+    let (result, ()) = tokio::join!(biased; host.open_volume_by_uuid(volume.get_info().uuid), attach_volume);
+    assert_eq!(result.unwrap().get_info().nsid, 2);
+}
+
+#[tokio::test]
 async fn unattached_volume_is_unavailable_and_the_error_names_it() {
     let cluster = SocketCluster::start(1).await.unwrap();
     let mut config = HostConfig::new(HOST_NQN, cluster.endpoints.clone());

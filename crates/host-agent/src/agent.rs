@@ -20,9 +20,10 @@ use tokio::time::{Instant, sleep, timeout};
 use voldrain_client::{DiscoveredNodes, DiscoveryWatcher, Endpoint};
 use voldrain_nvme::codec::{ConnectionParameters, Decoder, Pdu, Sender, TransmitQueue};
 
+use crate::former_attachments::FormerAttachments;
 use crate::path_monitor::PathMonitor;
 use crate::peer_routes::{maintain_routes, remove_routes};
-use crate::plan::{find_dependent_device, has_stalled_namespace};
+use crate::plan::{find_dependent_device, find_former_controller, has_stalled_namespace};
 use crate::routes::RouteOwner;
 use crate::source_addresses::SourceAddresses;
 use crate::sysfs::NvmeController;
@@ -32,6 +33,8 @@ use crate::{Kernel, LinuxKernel, Settings, Sysfs};
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const NETWORK_TIMEOUT: Duration = Duration::from_secs(2);
 const RESOLUTION_LIFETIME: Duration = Duration::from_secs(30);
+/// The kernel reconnects to a former address that still answers within this time, unless another node has it now.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(12);
 /// A condition that persists is logged once in this interval.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -48,12 +51,15 @@ pub struct Agent<K> {
     connecting: BTreeSet<SocketAddr>,
     /// Since when each controller has been unlisted, hung or without a secret.
     removable_since: BTreeMap<SocketAddr, Instant>,
+    /// Since when each controller at a node's former address has not been live.
+    reconnecting_since: BTreeMap<String, Instant>,
     source_addresses: SourceAddresses,
     warned_at: BTreeMap<String, Instant>,
     /// The controllers of an earlier run that still have another secret. `None` before the first pass.
     outdated_controllers: Option<BTreeSet<String>>,
-    /// The namespaces of the last pass.
-    nsids: BTreeSet<u32>,
+    /// The NSID and size of each path of the last pass.
+    namespaces: BTreeSet<(u32, u64)>,
+    former_attachments: FormerAttachments,
 }
 
 /// Checks that a node answers. The kernel connects under one global lock, so an attempt on a
@@ -75,8 +81,17 @@ async fn exchange_initialization(address: SocketAddr) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn connect_node(kernel: Arc<impl Kernel>, address: SocketAddr, options: String) -> anyhow::Result<()> {
+/// A node would take a second controller for that of a clone, so it must not answer at `former_address`.
+async fn connect_node(
+    kernel: Arc<impl Kernel>,
+    address: SocketAddr,
+    former_address: Option<SocketAddr>,
+    options: String,
+) -> anyhow::Result<()> {
     probe_node(address).await?;
+    if let Some(former_address) = former_address {
+        ensure!(probe_node(former_address).await.is_err(), "the node still answers at {former_address}");
+    }
     spawn_blocking(move || kernel.connect_controller(&options))
         .await?
         .context("the kernel refused the connection (dmesg has the reason)")
@@ -137,10 +152,12 @@ impl<K: Kernel> Agent<K> {
             connect_tasks: JoinSet::new(),
             connecting: BTreeSet::new(),
             removable_since: BTreeMap::new(),
+            reconnecting_since: BTreeMap::new(),
             source_addresses: SourceAddresses::default(),
             warned_at: BTreeMap::new(),
             outdated_controllers: None,
-            nsids: BTreeSet::new(),
+            namespaces: BTreeSet::new(),
+            former_attachments: FormerAttachments::default(),
         })
     }
 
@@ -183,7 +200,8 @@ impl<K: Kernel> Agent<K> {
     }
 
     async fn reconcile_controllers(&mut self, nodes: &DiscoveredNodes) -> anyhow::Result<()> {
-        let (listed, is_complete) = self.resolve_endpoints(&nodes.endpoints).await;
+        let (port_ids, is_complete) = self.resolve_endpoints(nodes).await;
+        let listed = BTreeSet::from_iter(port_ids.keys().copied());
         // Before sysfs is read, so that a finished connection is not made twice.
         self.collect_connect_results()?;
         let controllers = self.read_own_controllers(&nodes.subsystem_nqn)?;
@@ -192,15 +210,29 @@ impl<K: Kernel> Agent<K> {
             controllers.iter().find_map(|controller| controller.host_id).unwrap_or(self.settings.host_id);
         self.monitored_controllers.send_replace(controllers.as_slice().into());
         self.source_addresses.declare_addresses(&self.kernel, &controllers, &listed);
-        for &address in &listed {
+        self.former_attachments.query_controllers(&self.kernel, &controllers);
+        self.reconnecting_since.retain(|name, _| {
+            controllers.iter().any(|controller| controller.name == *name && !controller.is_live())
+        });
+        for (&address, &port_id) in &port_ids {
             if !controllers.iter().any(|controller| controller.address == address)
                 && !self.connecting.contains(&address)
             {
+                let former_address = match find_former_controller(port_id, &controllers, &listed) {
+                    Some(former) if former.is_live() => continue,
+                    Some(former) => {
+                        let since =
+                            self.reconnecting_since.entry(former.name.clone()).or_insert_with(Instant::now);
+                        Some(former.address).filter(|_| since.elapsed() < RECONNECT_TIMEOUT)
+                    }
+                    None => None,
+                };
                 let options = self.settings.format_connect_options(&nodes.subsystem_nqn, address)?;
                 let kernel = self.kernel.clone();
                 self.connecting.insert(address);
-                self.connect_tasks
-                    .spawn(async move { (address, connect_node(kernel, address, options).await) });
+                self.connect_tasks.spawn(async move {
+                    (address, connect_node(kernel, address, former_address, options).await)
+                });
             }
         }
         if has_stalled_namespace(&controllers) {
@@ -214,17 +246,20 @@ impl<K: Kernel> Agent<K> {
         Ok(())
     }
 
+    /// Rescans once an NSID, or one of its sizes, has left the last path. Linux disables a path while the device has
+    /// another size, which a node of release 0.3.0 can cause, and enables it only when it scans that path.
     fn rescan_after_removal(&mut self, controllers: &[NvmeController]) -> anyhow::Result<()> {
-        let nsids =
-            controllers.iter().flat_map(|controller| &controller.paths).map(|path| path.nsid).collect();
-        if std::mem::replace(&mut self.nsids, nsids).is_subset(&self.nsids) {
+        let paths = controllers.iter().flat_map(|controller| &controller.paths);
+        let namespaces = paths.map(|path| (path.nsid, path.size_bytes)).collect();
+        if std::mem::replace(&mut self.namespaces, namespaces).is_subset(&self.namespaces) {
             return Ok(());
         }
         self.sysfs.rescan_host(&self.settings.host_nqn)
     }
 
-    /// Returns the addresses of `endpoints`, and whether every endpoint has one.
-    async fn resolve_endpoints(&mut self, endpoints: &[Endpoint]) -> (BTreeSet<SocketAddr>, bool) {
+    /// Returns the address and port ID of each node, and whether every node has an address.
+    async fn resolve_endpoints(&mut self, nodes: &DiscoveredNodes) -> (BTreeMap<SocketAddr, u16>, bool) {
+        let endpoints = &nodes.endpoints;
         let get_key = |endpoint: &Endpoint| (endpoint.address.clone(), endpoint.port);
         self.resolved.retain(|_, (_, resolved_at)| resolved_at.elapsed() < RESOLUTION_LIFETIME);
         let missing: Vec<_> =
@@ -237,10 +272,9 @@ impl<K: Kernel> Agent<K> {
                 Err(error) => self.log_warning(format!("cannot resolve {:?}: {error:#}", endpoint.address)),
             }
         }
-        (
-            endpoints.iter().filter_map(|endpoint| Some(self.resolved.get(&get_key(endpoint))?.0)).collect(),
-            is_complete,
-        )
+        let port_ids = (endpoints.iter().zip(&nodes.port_ids))
+            .filter_map(|(endpoint, port_id)| Some((self.resolved.get(&get_key(endpoint))?.0, *port_id)));
+        (port_ids.collect(), is_complete)
     }
 
     fn collect_connect_results(&mut self) -> anyhow::Result<()> {
@@ -277,8 +311,8 @@ impl<K: Kernel> Agent<K> {
         self.outdated_controllers = Some(remaining_names);
     }
 
-    /// Removes the controllers of unlisted nodes, those that hang in a re-authentication, and those that
-    /// were created without a secret (journal/secret-rotation.md). A later pass connects a listed node again.
+    /// Removes the controllers of unlisted nodes, those that hold a former attachment or hang in a re-authentication,
+    /// and those that were created without a secret (journal/secret-rotation.md). A later pass connects a listed node again.
     async fn remove_controllers(
         &mut self,
         subsystem_nqn: &str,
@@ -286,9 +320,16 @@ impl<K: Kernel> Agent<K> {
         listed: &BTreeSet<SocketAddr>,
     ) -> anyhow::Result<()> {
         let has_secret = self.settings.secret.is_some();
+        let blocking_addresses: BTreeSet<SocketAddr> = (controllers.iter())
+            .filter(|controller| {
+                controller.paths.iter().any(|path| self.former_attachments.is_replaced(path))
+            })
+            .map(|controller| controller.address)
+            .collect();
         let removable: BTreeSet<SocketAddr> = (controllers.iter())
             .filter(|controller| {
                 !listed.contains(&controller.address)
+                    || blocking_addresses.contains(&controller.address)
                     || (has_secret && (controller.is_resetting() || controller.lacks_secret))
             })
             .map(|controller| controller.address)
@@ -297,6 +338,7 @@ impl<K: Kernel> Agent<K> {
         for address in removable {
             if self.removable_since.entry(address).or_insert_with(Instant::now).elapsed()
                 < self.settings.args.removal_delay
+                && !blocking_addresses.contains(&address)
             {
                 continue;
             }
@@ -306,12 +348,15 @@ impl<K: Kernel> Agent<K> {
                 continue;
             };
             let reason = match listed.contains(&address) {
+                true if blocking_addresses.contains(&address) => "with a former attachment on unreachable",
                 true if controller.lacks_secret => "without a secret to",
                 true => "hung in a reset with",
                 false => "to unlisted",
             };
             let description = format!("{} {reason} node {address}", controller.name);
-            if let Some(device) = find_dependent_device(controller, &controllers, listed) {
+            if let Some(device) =
+                find_dependent_device(controller, &controllers, listed, &self.former_attachments)
+            {
                 self.log_warning(format!("keeping {description}: /dev/{device} needs it"));
                 continue;
             }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
 use anyhow::Context;
-use voldrain_nvme::codec::{IDENTIFY_BYTES, IdentifyNamespace};
+use voldrain_nvme::codec::{IDENTIFY_BYTES, IdentifyNamespace, identify_kind};
 
 const FABRICS_DEVICE: &str = "/dev/nvme-fabrics";
 /// `_IOWR('N', 0x41, struct nvme_admin_cmd)`
@@ -22,6 +22,9 @@ pub trait Kernel: Send + Sync + 'static {
 
     /// Returns the volume name that `controller`, such as `nvme3`, reports for namespace `nsid`.
     fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String>;
+
+    /// Returns the page of an Identify command of `kind` on `controller`, and waits like `send_keep_alive`.
+    fn identify(&self, controller: &str, kind: u8, nsid: u32) -> io::Result<Vec<u8>>;
 
     /// Sends a Keep Alive on `controller`, and waits until it is answered or the kernel resets the controller.
     fn send_keep_alive(&self, controller: &str) -> io::Result<()>;
@@ -104,9 +107,14 @@ impl Kernel for LinuxKernel {
     }
 
     fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String> {
-        let mut data = vec![0_u8; IDENTIFY_BYTES];
-        execute_admin_command(controller, IDENTIFY_OPCODE, nsid, [0; 6], &mut data)?;
+        let data = self.identify(controller, identify_kind::NAMESPACE, nsid)?;
         Ok(IdentifyNamespace::decode(&data).map_err(io::Error::other)?.volume_name)
+    }
+
+    fn identify(&self, controller: &str, kind: u8, nsid: u32) -> io::Result<Vec<u8>> {
+        let mut data = vec![0_u8; IDENTIFY_BYTES];
+        execute_admin_command(controller, IDENTIFY_OPCODE, nsid, [kind.into(), 0, 0, 0, 0, 0], &mut data)?;
+        Ok(data)
     }
 
     fn send_keep_alive(&self, controller: &str) -> io::Result<()> {

@@ -5,6 +5,7 @@
 //! on a silent one, so stopping the agent leaves every connection and device in place.
 
 mod agent;
+mod former_attachments;
 mod kernel;
 mod list;
 mod netlink;

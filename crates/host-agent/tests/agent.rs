@@ -10,8 +10,10 @@ use std::{fs, io};
 use clap::Parser;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
+use uuid::Uuid;
 use voldrain_host_agent::{Agent, Kernel, RunArgs, Settings, Sysfs, list_volumes};
 use voldrain_nvme::auth::Secret;
+use voldrain_nvme::codec::{encode_namespace_list, encode_namespace_uuid, identify_kind};
 use voldrain_nvme_fixture::{HOST_NQN, SUBSYSTEM_NQN, SocketCluster};
 const OLD_SECRET: &str = "DHHC-1:00:old:";
 
@@ -37,6 +39,8 @@ struct FakeNetwork {
     aborted_ports: Vec<u16>,
     /// The controller and the dwords of each Set Features command.
     features: Vec<(String, [u32; 6])>,
+    /// The NSID and UUID of a namespace that every node lists, and that the kernel has not added.
+    ignored_namespace: Option<(u32, Uuid)>,
 }
 
 fn write_attributes(directory: &Path, attributes: &[(&str, &str)]) {
@@ -113,9 +117,13 @@ impl FakeKernel {
         result
     }
 
-    fn set_ana_state(&self, port: u16, nsid: u32, state: &str) {
+    fn set_path_attribute(&self, port: u16, nsid: u32, name: &str, value: &str) {
         let directory = self.get_directory(port).join(format!("nvme0c{port}n{}", nsid + 10));
-        write_attributes(&directory, &[("ana_state", state)]);
+        write_attributes(&directory, &[(name, value)]);
+    }
+
+    fn set_ana_state(&self, port: u16, nsid: u32, state: &str) {
+        self.set_path_attribute(port, nsid, "ana_state", state);
     }
 
     /// Waits for four more Keep Alives on `port`, in which time a silent node is checked many times.
@@ -159,6 +167,14 @@ impl Kernel for FakeKernel {
     fn read_volume_name(&self, controller: &str, nsid: u32) -> io::Result<String> {
         assert_eq!(self.read_attribute(controller["nvme".len()..].parse().unwrap(), "state"), "live");
         Ok(format!("volume-{nsid}"))
+    }
+
+    fn identify(&self, _controller: &str, kind: u8, _nsid: u32) -> io::Result<Vec<u8>> {
+        let namespace = self.update_network(|network| network.ignored_namespace);
+        Ok(match kind {
+            identify_kind::ACTIVE_NAMESPACES => encode_namespace_list(namespace.map(|(nsid, _)| nsid)),
+            _ => encode_namespace_uuid(namespace.unwrap().1),
+        })
     }
 
     fn send_keep_alive(&self, controller: &str) -> io::Result<()> {
@@ -496,4 +512,56 @@ async fn optimized_path_of_a_silent_or_reconnecting_node_supersedes_no_other() {
     kernel.wait_for_keep_alives(ports[3]).await;
     kernel.update_network(|network| network.silent_ports.clear());
     assert_eq!(kernel.get_aborted_ports(), [0_u16; 0]);
+}
+
+#[tokio::test]
+async fn controllers_are_rescanned_once_an_old_size_has_left_the_last_path() {
+    let (_cluster, ports, kernel) = start_serving_cluster().await;
+    let _agent = kernel.start_agent(ports[0], &[]);
+    kernel.wait_for_keep_alives(ports[0]).await;
+    ports.iter().for_each(|port| kernel.set_path_attribute(*port, 1, "size", "4096"));
+    wait_until(|| ports.iter().all(|port| kernel.read_attribute(*port, "rescan_controller") == "1")).await;
+}
+
+#[tokio::test]
+async fn unreachable_controller_is_removed_only_if_it_holds_a_former_attachment_and_no_last_path() {
+    let (cluster, mut ports, kernel) = start_cluster().await;
+    cluster.update_cluster(|cluster| cluster.set_replicas(1, &[0, 1, 2, 3]));
+    ports.sort_unstable();
+    let [live, still_attached, last_path, removable] = ports[..].try_into().unwrap();
+    let uuid = Uuid::from_u128(7);
+    kernel.add_controller(live, SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    kernel.add_controller(still_attached, SUBSYSTEM_NQN, "connecting", &[(2, "optimized")]);
+    kernel.add_controller(last_path, SUBSYSTEM_NQN, "connecting", &[(3, "inaccessible"), (4, "optimized")]);
+    kernel.add_controller(
+        removable,
+        SUBSYSTEM_NQN,
+        "connecting",
+        &[(1, "inaccessible"), (3, "inaccessible")],
+    );
+    for port in [last_path, removable] {
+        kernel.set_path_attribute(port, 3, "uuid", &uuid.to_string());
+    }
+    kernel.update_network(|network| network.ignored_namespace = Some((5, uuid)));
+    let _agent = kernel.start_agent(live, &[]);
+    wait_until(|| kernel.is_deleted(removable)).await;
+    assert_eq!([live, still_attached, last_path].map(|port| kernel.is_deleted(port)), [false; 3]);
+}
+
+#[tokio::test]
+async fn new_address_of_a_node_is_connected_only_once_the_former_one_is_dead() {
+    let (cluster, ports, kernel) = start_cluster().await;
+    // It stands for the former address of node 1, whose first controller ID is 2. It never answers.
+    let former_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let former_port = former_listener.local_addr().unwrap().port();
+    kernel.add_controller(former_port, SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    write_attributes(&kernel.get_directory(former_port), &[("cntlid", "2")]);
+    let _agent = kernel.start_agent(ports[0], &[]);
+    wait_until(|| kernel.get_directory(ports[0]).exists()).await;
+    cluster.update_cluster(|cluster| cluster.set_replicas(1, &[0, 1, 2]));
+    wait_until(|| kernel.get_directory(ports[2]).exists()).await;
+    assert!(!kernel.get_directory(ports[1]).exists());
+
+    write_attributes(&kernel.get_directory(former_port), &[("state", "connecting")]);
+    wait_until(|| kernel.get_directory(ports[1]).exists()).await;
 }

@@ -59,9 +59,20 @@ pub struct Config {
 /// For the shards, in order. `Verify` is for the volume's shard, and the others are for every shard.
 #[derive(Clone, Debug)]
 pub enum ShardCommand {
-    Snapshot { cluster: Uuid, node: NodeId, snapshot_number: u64, update: Arc<Update> },
+    Snapshot {
+        cluster: Uuid,
+        node: NodeId,
+        snapshot_number: u64,
+        update: Arc<Update>,
+    },
     Update(Arc<Update>),
-    Verify { request_id: u64, volume: VolumeId, is_deferrable: bool },
+    /// The shard has received every update that the controller sent before a heartbeat.
+    RenewLease,
+    Verify {
+        request_id: u64,
+        volume: VolumeId,
+        is_deferrable: bool,
+    },
 }
 
 /// A write to the data directory. Several may run at once, but never two on the same file.

@@ -83,7 +83,12 @@ impl NodeCore {
             self.identity.apply_update(update);
         }
         match message {
-            ControllerMessage::Heartbeat { revision } => self.inventory.raise_seen_revision(revision),
+            ControllerMessage::Heartbeat { revision } => {
+                self.inventory.raise_seen_revision(revision);
+                if !self.inventory.is_stalled() {
+                    self.inventory.enqueue_message(message)?;
+                }
+            }
             ControllerMessage::ShutdownPermitted => self.shutdown.permit(&mut self.outputs),
             ControllerMessage::AdvanceGeneration => self.identity.advance_generation(),
             message => self.inventory.enqueue_message(message)?,
@@ -105,6 +110,7 @@ impl NodeCore {
                 ControllerMessage::Verify { request_id, volume, is_deferrable } => {
                     ShardCommand::Verify { request_id, volume, is_deferrable }
                 }
+                ControllerMessage::Heartbeat { .. } => ShardCommand::RenewLease,
                 message => unreachable!("{message:?} is not for the shards"),
             };
             if let ShardCommand::Snapshot { update, .. } | ShardCommand::Update(update) = &command {

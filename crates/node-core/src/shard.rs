@@ -122,6 +122,7 @@ pub trait ShardDriver {
                 let core = self.get_core();
                 core.reporter.start_snapshot(snapshot_number);
                 core.get_nvme().handle_snapshot(now, &update);
+                core.get_nvme().renew_lease(now);
                 core.replicator.handle_snapshot(now, node, &update);
                 update
             }
@@ -131,6 +132,7 @@ pub trait ShardDriver {
                 core.replicator.handle_update(now, &update);
                 update
             }
+            ShardCommand::RenewLease => return self.get_core().get_nvme().renew_lease(now),
             ShardCommand::Verify { request_id, volume, is_deferrable } => {
                 return self.get_core().replicator.start_verify(now, request_id, volume, is_deferrable);
             }

@@ -63,6 +63,7 @@ fn write_reaches_replication_only_before_its_deadline() {
         let core = ShardCore::new(ReplicationConfig::new(RunId(1), 1, 2), store.unwrap());
         let mut driver = Driver { core, sent_messages: Vec::new() };
         let request = HostRequest {
+            is_continuation: false,
             tag: 7,
             host: HostId(2),
             volume: VolumeId(1),

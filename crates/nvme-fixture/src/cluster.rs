@@ -94,6 +94,7 @@ impl MemoryCluster {
             attachments: vec![Attachment { host: self.host.id, nsid }],
             lifecycle: Lifecycle::Active,
             deferrable_replica: None,
+            is_size_withheld: false,
             history_epoch: Default::default(),
             min_position: Default::default(),
             revision: Default::default(),

@@ -239,6 +239,7 @@ impl Reconciler {
             self.moves.reconcile_volume(cluster, id);
             crate::replica_moves::reconcile_volume(cluster, id);
             self.membership.reconcile_volume(cluster, id);
+            crate::growth::reconcile_volume(cluster, id);
         }
         cluster.refresh_volume(id);
     }

@@ -87,6 +87,7 @@ fn build_record(id: u64) -> VolumeRecord {
         attachments: vec![Attachment { host: HostId(1), nsid: 1 }],
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
+        is_size_withheld: false,
         history_epoch: Default::default(),
         min_position: Default::default(),
         revision: Default::default(),
@@ -108,6 +109,7 @@ fn build_host_request(now: Timestamp, epoch: u64, volume: u64, operation: HostOp
         epoch: Epoch(epoch),
         received_at: now,
         deadline: None,
+        is_continuation: false,
         operation,
     }
 }

@@ -79,6 +79,7 @@ impl VolumeRecord {
             )),
             rate_limits: Default::default(),
             deferrable_replica: None,
+            is_size_withheld: false,
             history_epoch: Default::default(),
             min_position: Default::default(),
             revision,

@@ -97,6 +97,8 @@ pub struct VolumeRecord {
     pub uuid: Uuid,
     /// A multiple of `BLOCK_SIZE`. It only grows.
     pub size_bytes: u64,
+    /// The volume has grown, and a member could still report the old size. No host may learn either size.
+    pub is_size_withheld: bool,
     /// 512 or 4096.
     pub logical_block_size: u32,
     /// The desired number of full replicas.

@@ -157,5 +157,5 @@ fn parse_port(entry: DiscoveryEntry) -> Option<DiscoveredPort> {
         return None;
     }
     let endpoint = Endpoint { port: entry.service.parse().ok()?, address: entry.address };
-    Some(DiscoveredPort { subsystem_nqn: entry.subsystem_nqn, endpoint })
+    Some(DiscoveredPort { subsystem_nqn: entry.subsystem_nqn, endpoint, port_id: entry.port_id })
 }

@@ -180,6 +180,12 @@ impl Association {
                 shared.notices.push_back(Notice::PathError { request_index });
                 Ok(())
             }
+            // The range is within the size that another path has reported, so this node has yet to apply a growth.
+            Purpose::Io { request_index, nsid } if status.get_code() == Status::LBA_OUT_OF_RANGE => {
+                self.disable_path(shared, nsid);
+                shared.notices.push_back(Notice::PathError { request_index });
+                Ok(())
+            }
             Purpose::Io { request_index, .. } => {
                 let result =
                     if status.is_success() { Ok(data) } else { Err(Error::Status(status.get_code().0)) };

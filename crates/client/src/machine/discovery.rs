@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::Timestamp;
 
 use super::association::Failure;
@@ -22,11 +22,14 @@ const MIN_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct DiscoveredPort {
     pub subsystem_nqn: String,
     pub endpoint: Endpoint,
+    pub port_id: u16,
 }
 
 pub(super) struct Discovery {
     pub subsystem_nqn: Option<Arc<str>>,
     pub is_discovery_only: bool,
+    /// Of the listed endpoints, if `is_discovery_only`.
+    port_ids: FxHashMap<Endpoint, u16>,
     /// Walks the candidates. Starts at random, so that hosts spread over the nodes.
     cursor: usize,
     rotation_count: usize,
@@ -38,6 +41,7 @@ impl Discovery {
         Self {
             subsystem_nqn: config.subsystem_nqn.as_deref().map(Arc::from),
             is_discovery_only: false,
+            port_ids: FxHashMap::default(),
             cursor: cursor.into(),
             rotation_count: 0,
             next_rotation_at: Timestamp::ZERO,
@@ -89,6 +93,9 @@ impl HostMachine {
             && self.should_select_subsystem(peer_index, &ports)
         {
             self.discovery.subsystem_nqn = Some(port.subsystem_nqn.as_str().into());
+        }
+        if self.discovery.is_discovery_only {
+            self.discovery.port_ids.extend(ports.iter().map(|port| (port.endpoint.clone(), port.port_id)));
         }
         let log: Vec<Endpoint> = (ports.into_iter())
             .filter(|port| self.discovery.subsystem_nqn.as_deref() == Some(&port.subsystem_nqn))
@@ -156,8 +163,10 @@ impl HostMachine {
         if self.discovery.is_discovery_only
             && let Some(subsystem_nqn) = &self.discovery.subsystem_nqn
         {
-            let endpoints = self.iter_io_peers().map(|(_, peer)| peer.endpoint.clone()).collect();
-            let nodes = DiscoveredNodes { subsystem_nqn: subsystem_nqn.to_string(), endpoints };
+            let endpoints = Vec::from_iter(self.iter_io_peers().map(|(_, peer)| peer.endpoint.clone()));
+            self.discovery.port_ids.retain(|endpoint, _| endpoints.contains(endpoint));
+            let port_ids = endpoints.iter().map(|endpoint| self.discovery.port_ids[endpoint]).collect();
+            let nodes = DiscoveredNodes { subsystem_nqn: subsystem_nqn.to_string(), endpoints, port_ids };
             self.shared.events.push_back(Event::Discovered(nodes));
         }
     }

@@ -266,9 +266,9 @@ impl HostMachine {
         }
     }
 
-    /// Whether a connected node reports `volume` now.
-    pub(crate) fn has_path(&self, volume: VolumeKey) -> bool {
-        !self.volumes[volume.0].paths.is_empty()
+    /// Whether a connected node takes requests for `volume` now.
+    pub(crate) fn has_usable_path(&self, volume: VolumeKey) -> bool {
+        self.volumes[volume.0].select_peer().is_some()
     }
 
     fn find_association(&mut self, connection: ConnectionId) -> Option<&mut Association> {

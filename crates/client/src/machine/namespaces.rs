@@ -119,6 +119,8 @@ impl Association {
                 self.list_namespaces(shared, 0);
                 return Ok(());
             }
+            // The node cannot vouch for the size now, and sends a notice when it can.
+            ScanStep::Namespace { .. } if status == Status::INVALID_NAMESPACE => scan.identify_count -= 1,
             ScanStep::Namespace { nsid } | ScanStep::Descriptors { nsid, .. }
                 if status.get_code() == Status::INVALID_NAMESPACE =>
             {

@@ -310,7 +310,8 @@ impl HostMachine {
             self.peers[peer_index].volumes.insert(info.nsid, key);
         }
         let volume = &mut self.volumes[key.0];
-        if volume.paths.is_empty() || info.size_bytes > volume.info.size_bytes {
+        let becomes_usable = access != PathAccess::Inaccessible && volume.select_peer().is_none();
+        if volume.paths.is_empty() || becomes_usable || info.size_bytes > volume.info.size_bytes {
             volume.info.size_bytes = volume.info.size_bytes.max(info.size_bytes);
             self.shared.events.push_back(Event::VolumeChanged { volume: key, info: volume.info });
         }

@@ -196,3 +196,31 @@ fn keep_alive_preserves_idle_associations_and_detects_a_silent_node() {
     network.modes[2] = NodeMode::Silent;
     assert!(network.run_until(|network| network.get_path_nodes(1) == [0, 1]) <= 10 * SECOND);
 }
+
+#[test]
+fn write_beyond_the_size_of_an_outdated_target_waits_for_it() {
+    let mut network = Network::start();
+    let size_bytes = 2 * voldrain_nvme_fixture::VOLUME_SIZE_BYTES;
+    network.cluster.isolated_nodes.insert(0);
+    network.cluster.grow_volume(1, size_bytes);
+    network.run_for(SECOND);
+    let tag = network.submit_write(1, size_bytes - 4096, create_blocks(1, 4096));
+    network.run_for(SECOND);
+    assert_eq!(network.results.get(&tag), None);
+    network.cluster.isolated_nodes.clear();
+    network.cluster.grow_volume(1, size_bytes);
+    assert!(network.wait_for_result(tag).is_ok());
+}
+
+#[test]
+fn path_stays_while_its_node_withholds_the_size() {
+    let mut network = Network::start();
+    network.cluster.grow_volume(1, 2 * voldrain_nvme_fixture::VOLUME_SIZE_BYTES);
+    // The lease ends between the notice and the host's scan.
+    let now = network.cluster.now;
+    network.cluster.targets[1].renew_lease(now);
+    network.cluster.targets[1].renew_lease(now + 60 * SECOND);
+    let paths = network.get_path_nodes(1);
+    network.run_for(SECOND);
+    assert_eq!(network.get_path_nodes(1), paths);
+}

@@ -49,6 +49,7 @@ fn build_volume(id: u64) -> Record {
         rate_limits: RateLimits::default(),
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
+        is_size_withheld: false,
         history_epoch: Epoch(0),
         min_position: Default::default(),
         revision: StoreRevision(1),

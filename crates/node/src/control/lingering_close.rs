@@ -11,6 +11,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a node that stops.
+const EXIT_LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_DISCARDED_BYTES: u64 = 16 << 20;
 /// Further connections are closed at once.
 static LINGER_PERMITS: Semaphore = Semaphore::const_new(1024);
@@ -23,6 +25,15 @@ pub(super) async fn close_connection(stream: std::net::TcpStream) -> io::Result<
     let (mut input, mut sink) = (stream.take(MAX_DISCARDED_BYTES), tokio::io::sink());
     tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy(&mut input, &mut sink)).await??;
     Ok(())
+}
+
+/// Like `close_connection`, on a thread without a runtime. It blocks for up to `EXIT_LINGER_TIMEOUT`.
+pub(crate) fn close_connections(streams: Vec<std::net::TcpStream>) -> io::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let closings = futures::future::join_all(streams.into_iter().map(close_connection));
+        tokio::time::timeout(EXIT_LINGER_TIMEOUT, closings).await?;
+        Ok(())
+    })
 }
 
 #[cfg(test)]

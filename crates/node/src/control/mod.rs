@@ -8,7 +8,7 @@ mod disks;
 mod endpoint;
 mod hosts;
 mod inventory;
-mod lingering_close;
+pub(crate) mod lingering_close;
 mod links;
 mod listeners;
 pub(crate) mod service_manager;
@@ -226,6 +226,7 @@ fn send_to_shards(node: &Node, command: ShardCommand) {
             node.view.send_replace(view);
         }
         ShardCommand::Update(update) => node.view.send_modify(|view| view.apply_update(update)),
+        ShardCommand::RenewLease => {}
         ShardCommand::Verify { volume, .. } => {
             return node.shards.get_volume_shard(*volume).send(ShardMessage::Command(command));
         }

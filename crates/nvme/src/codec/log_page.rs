@@ -55,13 +55,17 @@ pub struct AnaEntry {
     pub state: AnaState,
 }
 
-/// Encodes one group for each of `entries`, which must ascend by `nsid` and `group_id`.
-pub fn encode_ana_log(change_count: u64, entries: impl ExactSizeIterator<Item = AnaEntry>) -> Vec<u8> {
+/// `entries` must ascend by `nsid`, and those of one group must have one state.
+pub fn encode_ana_log(change_count: u64, entries: impl Iterator<Item = AnaEntry>) -> Vec<u8> {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_by_key(|entry| entry.group_id);
+    let groups = entries.chunk_by(|left, right| left.group_id == right.group_id);
     let mut bytes = Vec::with_capacity(AnaLogHeader::SIZE + entries.len() * (AnaGroupHeader::SIZE + 4));
-    bytes.extend(AnaLogHeader { change_count, group_count: entries.len() as u16 }.encode());
-    for AnaEntry { nsid, group_id, state } in entries {
-        bytes.extend(AnaGroupHeader { group_id, namespace_count: 1, change_count, state }.encode());
-        bytes.extend(nsid.to_le_bytes());
+    bytes.extend(AnaLogHeader { change_count, group_count: groups.clone().count() as u16 }.encode());
+    for group in groups {
+        let (AnaEntry { group_id, state, .. }, namespace_count) = (group[0], group.len() as u32);
+        bytes.extend(AnaGroupHeader { group_id, namespace_count, change_count, state }.encode());
+        bytes.extend(group.iter().flat_map(|entry| entry.nsid.to_le_bytes()));
     }
     bytes
 }

@@ -75,6 +75,7 @@ impl NvmeServer {
             BTreeSet::from_iter(self.iter_queues(host).filter_map(|queue| queue.proven_secret));
         let status = HostStatus {
             used_secrets: used_secrets.into_iter().collect(),
+            unidentified_volumes: self.list_unidentified_volumes(host_id),
             ..host.initiators.build_status(&host.entry, host.association.is_some())
         };
         if let Some(host) = self.hosts.get_mut(&host_id).filter(|host| host.reported_status != status) {

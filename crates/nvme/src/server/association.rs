@@ -5,8 +5,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use voldrain_types::{HostId, Timestamp};
 
-use super::{ChangeCount, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NAMESPACE_COUNT, NvmeServer, Output};
-use crate::codec::{Notice, Status, property};
+use super::inventory::Host;
+use super::scans::Scans;
+use super::{
+    ChangeCount, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NAMESPACE_COUNT, MAX_NSID, NvmeServer, Output,
+};
+use crate::codec::{AnaEntry, AnaState, Notice, Status, property};
 
 /// Linux closes its I/O queues first and then shuts the controller down through the admin queue.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -15,24 +19,35 @@ pub(super) const KEEP_ALIVE_GRANULARITY: Duration = Duration::from_secs(1);
 /// Applies to a discovery association without a keep-alive timeout.
 const DISCOVERY_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Linux reads the whole ANA log on every notice, so its size follows the host's namespace count.
-const MIN_NAMESPACE_CAPACITY: usize = 1024;
+const MIN_GROUP_CAPACITY: usize = 1024;
 
 pub(super) enum Subsystem {
     Discovery { host_nqn: String },
     Host(HostId),
 }
 
+/// How far the host has taken an association. One that ends as `Identified` counts as rejected for its controller ID.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Setup {
+    Connected,
+    Identified,
+    /// The host has asked for I/O queues.
+    Accepted,
+}
+
 pub(super) struct Association {
     pub subsystem: Subsystem,
+    pub setup: Setup,
     /// The CC property.
     pub configuration: u64,
     pub io_queues: Vec<(u16, ConnectionKey)>,
     /// Set when I/O has stopped for good and only the admin queue remains.
     pub shutdown_deadline: Option<Timestamp>,
-    /// MNAN, which is fixed for the life of the association.
-    pub namespace_capacity: usize,
+    /// NANAGRPID, which is fixed for the life of the association, because the host sizes its buffer by it.
+    pub group_capacity: usize,
     /// When the host first identified each namespace.
     pub identified_namespaces: FxHashMap<u32, ChangeCount>,
+    pub scans: Scans,
     /// Stops growing when it has more entries than the log page.
     pub changed_namespaces: Vec<u32>,
     pub ana_log_read_at: ChangeCount,
@@ -59,11 +74,13 @@ impl Association {
     pub fn new(subsystem: Subsystem, created_at: ChangeCount, namespace_count: usize) -> Self {
         Self {
             subsystem,
+            setup: Setup::Connected,
             configuration: 0,
             io_queues: Vec::new(),
             shutdown_deadline: None,
-            namespace_capacity: (namespace_count * 4).clamp(MIN_NAMESPACE_CAPACITY, MAX_NAMESPACE_COUNT),
+            group_capacity: (namespace_count * 4).clamp(MIN_GROUP_CAPACITY, MAX_NAMESPACE_COUNT),
             identified_namespaces: FxHashMap::default(),
+            scans: Scans::default(),
             changed_namespaces: Vec::new(),
             ana_log_read_at: ChangeCount::default(),
             event_request_id: None,
@@ -84,6 +101,13 @@ impl Association {
         }
     }
 
+    /// Each namespace has a group of its own while that many fit in the host's buffer, and otherwise that of its state.
+    pub fn build_ana_entry(&self, host: &Host, nsid: u32, state: AnaState) -> AnaEntry {
+        let group_id =
+            if host.namespaces.len() <= self.group_capacity { nsid } else { MAX_NSID - state as u32 };
+        AnaEntry { nsid, group_id, state }
+    }
+
     pub fn is_enabled(&self) -> bool {
         self.configuration & property::CONFIGURATION_ENABLE != 0
     }
@@ -100,6 +124,7 @@ impl Association {
             return Err(Status::CONNECT_CONTROLLER_BUSY);
         }
         self.io_queues.push((queue_id, key));
+        self.setup = Setup::Accepted;
         Ok(())
     }
 
@@ -190,8 +215,9 @@ impl NvmeServer {
     pub(super) fn end_association(&mut self, now: Timestamp, key: ConnectionKey) {
         self.stop_io(now, key);
         self.close_connection(now, key);
-        match self.associations.remove(&key).map(|association| association.subsystem) {
-            Some(Subsystem::Discovery { host_nqn }) => {
+        let Some(Association { subsystem, setup, .. }) = self.associations.remove(&key) else { return };
+        match subsystem {
+            Subsystem::Discovery { host_nqn } => {
                 self.discovery_association_count -= 1;
                 if let Some(keys) = self.discovery_associations.get_mut(&host_nqn) {
                     keys.retain(|other_key| *other_key != key);
@@ -200,15 +226,16 @@ impl NvmeServer {
                     }
                 }
             }
-            Some(Subsystem::Host(host_id)) => {
+            Subsystem::Host(host_id) => {
                 if let Some(host) = self.hosts.get_mut(&host_id) {
+                    host.rejection_count =
+                        host.rejection_count.wrapping_add((setup == Setup::Identified).into());
                     host.association.take_if(|current_key| *current_key == key);
                     host.initiators.declared_initiator = None;
                 }
                 self.report_host_status(host_id);
                 self.remove_host_if_unused(host_id);
             }
-            None => {}
         }
     }
 
@@ -220,6 +247,7 @@ impl NvmeServer {
             host.is_assigned && association.is_some_and(|current| !current.io_queues.is_empty());
         if std::mem::replace(&mut host.is_connected, is_connected) != is_connected {
             self.outputs.push_back(Output::HostConnection { host: host_id, is_connected });
+            self.report_host_status(host_id);
             self.report_prepared_volumes();
         }
     }
@@ -227,7 +255,9 @@ impl NvmeServer {
     pub(super) fn expire_associations(&mut self, now: Timestamp) {
         let mut expired_keys = Vec::new();
         let mut holding_keys = Vec::new();
+        let mut scanning_keys = Vec::new();
         for (key, association) in &self.associations {
+            scanning_keys.extend(association.scans.has_pending_work().then_some(*key));
             if association.shutdown_deadline.is_some_and(|deadline| now >= deadline) {
                 expired_keys.push(*key);
             } else if self.is_keep_alive_expired(now, *key, association) {
@@ -242,6 +272,9 @@ impl NvmeServer {
         }
         for key in holding_keys {
             self.expire_held_commands(now, key);
+        }
+        for key in scanning_keys {
+            self.advance_scans(now, key);
         }
     }
 

@@ -16,7 +16,8 @@ use voldrain_types::{MAX_TRANSFER_BYTES, Timestamp};
 use super::{CAPSULE_DATA_BYTES, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_QUEUE_SIZE, NAMESPACE_BUFFER_BYTES};
 use crate::codec::Operation;
 
-const MIN_QUEUE_SIZE: usize = 32;
+/// A rate limit yields only for commands that have reached the node, so a shorter queue would let hosts time out.
+const MIN_QUEUE_SIZE: usize = 128;
 /// An association's reads may hold this fraction of the free memory. A lane's first read is exempt.
 const READ_SHARE_DIVISOR: usize = 4;
 

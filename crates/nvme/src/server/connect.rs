@@ -1,10 +1,11 @@
 //! Connect and authentication. A connection changes no association until it has authenticated.
 
 use ring::hmac;
-use voldrain_types::{HostId, MAX_TRANSFER_BYTES, NodeId, Timestamp};
+use voldrain_types::{HostId, MAX_TRANSFER_BYTES, Timestamp};
 
 use super::association::{Association, Subsystem};
 use super::connection::Phase;
+use super::controller_ids::{get_controller_id, get_port_id, is_controller_of_port};
 use super::initiators::HeldConnect;
 use super::{ConnectionKey, HOLD_TIMEOUT, MAX_DISCOVERY_ASSOCIATION_COUNT, NvmeServer};
 use crate::auth::{self, AuthenticationError};
@@ -14,7 +15,6 @@ use crate::codec::{
 
 /// Discovery needs no authentication, so its associations are limited.
 const MAX_DISCOVERY_ASSOCIATIONS_PER_HOST: usize = 16;
-pub const MAX_CONTROLLER_ID: u32 = 0xFFEF;
 
 /// The target's side of one DH-HMAC-CHAP transaction, with the message that the host receives next.
 pub(super) enum Authentication {
@@ -22,11 +22,6 @@ pub(super) enum Authentication {
     Challenged(Vec<u8>),
     Succeeded(Vec<u8>),
     Failed { transaction_id: u16, error: AuthenticationError },
-}
-
-/// A host has one association with each node, so one identifier for each node is enough.
-pub(super) fn get_controller_id(node: NodeId) -> u16 {
-    (node.0 % MAX_CONTROLLER_ID + 1) as u16
 }
 
 impl NvmeServer {
@@ -52,14 +47,19 @@ impl NvmeServer {
         }
         // The connection's first Connect selected the shard. It may have named another host, or one that was unknown.
         let owned_host = self.host_ids.get(&request.host_nqn).copied().filter(|id| self.owns_host(*id));
+        let host = owned_host.and_then(|id| self.hosts.get(&id)).filter(|_| !is_discovery);
+        let controller_id = match host.and_then(|host| self.connections.get(&host.association?)) {
+            Some(admin_queue) if queue_id != 0 => admin_queue.controller_id,
+            _ => get_controller_id(get_port_id(self.node), host.map_or(0, |host| host.rejection_count)),
+        };
         let Some(connection) = self.connections.get_mut(&key) else { return Ok(()) };
+        connection.controller_id = controller_id;
         connection.host_identifier = request.host_id;
         connection.was_admitted = request.was_admitted == 1;
         connection.queue_id = queue_id;
         connection.queue_size = queue_size;
         connection.is_flow_control_disabled = disable_flow_control;
         connection.keep_alive_timeout_ms = keep_alive_timeout_ms;
-        let controller_id = get_controller_id(self.node);
         if is_discovery {
             self.create_discovery_association(now, key, request.host_nqn)?;
             self.complete_command(key, command.id, controller_id.into());
@@ -80,6 +80,12 @@ impl NvmeServer {
         }
         let association = match queue_id {
             0 => None,
+            // It may be delayed, and belong to an older association.
+            _ if request.controller_id != controller_id
+                && is_controller_of_port(request.controller_id, get_port_id(self.node)) =>
+            {
+                return Err(Status::CONNECT_CONTROLLER_BUSY);
+            }
             _ if request.controller_id != controller_id => return Err(Status::CONNECT_INVALID_PARAMETERS),
             _ => Some(host.association.ok_or(Status::CONNECT_CONTROLLER_BUSY)?),
         };
@@ -202,7 +208,11 @@ impl NvmeServer {
         self.bind_queue(now, held.key, None)?;
         match &held.authentication_outcome {
             Some(message) => self.complete_with_page(held.key, &held.command, message.clone(), 0)?,
-            None => self.complete_command(held.key, held.command.id, get_controller_id(self.node).into()),
+            None => self.complete_command(
+                held.key,
+                held.command.id,
+                self.connections[&held.key].controller_id.into(),
+            ),
         }
         Ok(())
     }

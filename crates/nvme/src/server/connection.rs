@@ -8,7 +8,7 @@ use uuid::Uuid;
 use voldrain_types::{HostId, Initiator, MAX_TRANSFER_BYTES, Timestamp};
 
 use super::connect::Authentication;
-use super::{CAPSULE_DATA_BYTES, ConnectionKey, ConnectionOptions, Output, TRANSFER_TIMEOUT};
+use super::{CAPSULE_DATA_BYTES, ConnectionKey, ConnectionOptions, MAX_QUEUE_SIZE, Output, TRANSFER_TIMEOUT};
 use crate::codec::{
     ADMIN_CAPSULE_DATA_BYTES, Completion, ConnectData, ConnectionParameters, DataRange, Decoder, Operation,
     Pdu, ProtocolError, QueueKind, Sender, Status, TransmitQueue,
@@ -119,6 +119,8 @@ pub(super) struct Connection {
     pub authentication: Authentication,
     /// The fingerprint of the secret of the latest successful authentication.
     pub proven_secret: Option<u64>,
+    /// The NVMe controller ID that its Connect was given.
+    pub controller_id: u16,
     pub queue_id: u16,
     pub queue_size: u32,
     pub keep_alive_timeout_ms: u32,
@@ -151,6 +153,7 @@ impl Connection {
             was_admitted: false,
             authentication: Authentication::Idle,
             proven_secret: None,
+            controller_id: 0,
             queue_id: 0,
             queue_size: 2,
             keep_alive_timeout_ms: 0,
@@ -194,7 +197,9 @@ impl Connection {
     ) -> Result<(), ProtocolError> {
         self.received_command_count += 1;
         self.outstanding_command_count += 1;
-        if self.outstanding_command_count > self.queue_size
+        // Linux keeps the depth of its first connection, when this node may have had more memory.
+        let max_count = if matches!(self.phase, Phase::Io { .. }) { MAX_QUEUE_SIZE } else { self.queue_size };
+        if self.outstanding_command_count > max_count
             || self.transmit_queue.remaining() > unsent_data_bytes + MAX_UNSENT_BYTES
         {
             return Err(ProtocolError::Sequence);

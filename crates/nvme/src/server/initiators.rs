@@ -19,8 +19,8 @@ use voldrain_types::{
     MAX_INITIATOR_ADDRESS_COUNT, NodeId, Timestamp,
 };
 
-use super::connect::get_controller_id;
 use super::connection::Phase;
+use super::controller_ids::{get_port_id, is_controller_of_port};
 use super::{ChangeCount, ConnectionKey, NvmeServer};
 use crate::codec::{Command, Notice, Status};
 
@@ -230,9 +230,12 @@ impl NvmeServer {
     ) -> Result<(), Status> {
         let host_id = self.connections.get(&key).and_then(|queue| queue.host).ok_or(Status::INVALID_FIELD)?;
         let host = self.hosts.get_mut(&host_id).ok_or(Status::INVALID_FIELD)?;
+        let controller_id = u16::try_from(controller_id).map_err(|_| Status::INVALID_FIELD)?;
         let is_named =
-            |node: &&NodeId| **node != self.node && u32::from(get_controller_id(**node)) == controller_id;
-        let node = host.entry.path_nodes.iter().find(is_named).ok_or(Status::INVALID_FIELD)?;
+            |node: &&NodeId| **node != self.node && is_controller_of_port(controller_id, get_port_id(**node));
+        let nodes = host.entry.path_nodes.iter().filter(is_named);
+        let node =
+            nodes.min_by_key(|node| get_port_id(**node) != controller_id).ok_or(Status::INVALID_FIELD)?;
         host.initiators.silent_nodes.entry(*node).or_insert(now + SILENT_PATH_LIFETIME);
         self.advance_admission(now, host_id);
         Ok(())

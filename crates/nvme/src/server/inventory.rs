@@ -1,6 +1,6 @@
 //! The hosts, namespaces and path states of this node, and the notices that their changes raise.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
@@ -25,6 +25,8 @@ pub(super) struct Host {
     pub is_connected: bool,
     pub namespaces: BTreeMap<u32, VolumeId>,
     pub association: Option<ConnectionKey>,
+    /// The associations that the host has ended right after it identified the controller.
+    pub rejection_count: u32,
     pub initiators: Initiators,
     pub reported_status: HostStatus,
     pub discovery_generation: u64,
@@ -42,9 +44,15 @@ pub(super) struct Volume {
     pub changed_at: ChangeCount,
     /// A command exceeded `HOLD_TIMEOUT` in the current, non-optimized state.
     pub is_stalled: bool,
+    /// When the present size arrived, while `VolumeRecord::is_size_withheld`.
+    pub size_withheld_since: Option<Timestamp>,
 }
 
 impl Volume {
+    pub fn is_optimized(&self) -> bool {
+        self.get_ana_state() == AnaState::Optimized
+    }
+
     pub fn get_ana_state(&self) -> AnaState {
         match self.path_state {
             PathState::Optimized { .. } => AnaState::Optimized,
@@ -71,6 +79,7 @@ impl NvmeServer {
             removed_volumes: self.volumes.keys().filter(|id| !volumes.contains(id)).copied().collect(),
             ..Update::default()
         };
+        self.lease = None;
         self.handle_update(now, &removals);
         self.handle_update(now, update);
         let statuses =
@@ -84,10 +93,17 @@ impl NvmeServer {
         for entry in &update.hosts {
             self.update_host(now, entry);
         }
+        let mut notified_hosts = BTreeSet::new();
         for assignment in &update.assignments {
             let record = &assignment.record;
+            notified_hosts.extend(record.attachments.iter().map(|attachment| attachment.host));
             let has_path = record.find_member(self.node).is_some_and(|member| member.is_full());
             self.update_record(now, record.id, has_path.then(|| record.clone()));
+        }
+        for host_id in notified_hosts {
+            if self.find_working_association(host_id).is_some() {
+                self.report_host_status(host_id);
+            }
         }
         for volume in &update.removed_volumes {
             self.update_record(now, *volume, None);
@@ -141,12 +157,17 @@ impl NvmeServer {
             .is_some_and(|current| current.identified_namespaces.contains_key(&nsid))
     }
 
+    /// Whether hosts may be sending I/O commands to this node.
+    pub fn has_usable_path(&self) -> bool {
+        self.volumes.values().any(|volume| volume.get_ana_state() != AnaState::Inaccessible)
+    }
+
     /// Returns the hosts whose last `HostConnection` output was `true`.
     pub fn iter_connected_hosts(&self) -> impl Iterator<Item = HostId> {
         self.hosts.values().filter(|host| host.is_connected).map(|host| host.entry.id)
     }
 
-    fn find_working_association(&self, host: HostId) -> Option<&Association> {
+    pub(super) fn find_working_association(&self, host: HostId) -> Option<&Association> {
         self.associations.get(&self.hosts.get(&host).filter(|host| host.is_connected)?.association?)
     }
 
@@ -171,7 +192,7 @@ impl NvmeServer {
     /// Tells the volume's hosts of its ANA state, and reconsiders the commands that they have held.
     pub(super) fn notify_ana_change(&mut self, now: Timestamp, volume_id: VolumeId) {
         let Some(volume) = self.volumes.get(&volume_id) else { return };
-        let optimized_at = (volume.get_ana_state() == AnaState::Optimized).then_some(volume.changed_at);
+        let optimized_at = volume.is_optimized().then_some(volume.changed_at);
         for attachment in get_attachments(&volume.record.clone()) {
             let Some(key) = self.hosts.get(&attachment.host).and_then(|host| host.association) else {
                 continue;
@@ -179,6 +200,7 @@ impl NvmeServer {
             if let Some((association, optimized_at)) = self.associations.get_mut(&key).zip(optimized_at) {
                 association.required_confirmation = association.required_confirmation.max(optimized_at);
             }
+            self.announce_if_reportable(now, key, attachment.host, attachment.nsid);
             self.raise_notice(key, Notice::AnaChanged);
             self.readmit_held_commands(now, key);
         }
@@ -217,6 +239,7 @@ impl NvmeServer {
             is_connected: false,
             namespaces: BTreeMap::new(),
             association: None,
+            rejection_count: 0,
             initiators: Initiators::new(now, entry),
             reported_status: HostStatus { host: entry.id, ..HostStatus::default() },
             discovery_generation: 0,
@@ -280,12 +303,15 @@ impl NvmeServer {
     }
 
     fn update_record(&mut self, now: Timestamp, volume_id: VolumeId, record: Option<Arc<VolumeRecord>>) {
-        let old_record =
-            std::mem::replace(&mut self.volumes.entry(volume_id).or_default().record, record.clone());
+        let volume = self.volumes.entry(volume_id).or_default();
+        let old_record = std::mem::replace(&mut volume.record, record.clone());
         let is_resized = old_record
             .as_ref()
             .zip(record.as_ref())
             .is_some_and(|(old, new)| old.size_bytes != new.size_bytes);
+        let withheld_since = volume.size_withheld_since.filter(|_| !is_resized).unwrap_or(now);
+        volume.size_withheld_since =
+            record.as_ref().is_some_and(|record| record.is_size_withheld).then_some(withheld_since);
         for attachment in get_attachments(&old_record) {
             if !get_attachments(&record).contains(attachment) {
                 self.remove_namespace(now, volume_id, *attachment);
@@ -303,10 +329,18 @@ impl NvmeServer {
                     MAX_NAMESPACE_COUNT,
                     "namespace not exposed"
                 );
-            } else if is_new || is_resized {
-                host.namespaces.insert(nsid, volume_id);
-                has_new_namespace |= is_new;
-                self.notify_namespace_change(now, host_id, nsid);
+            } else if is_new {
+                let replaced_volume = host.namespaces.insert(nsid, volume_id);
+                has_new_namespace = true;
+                if let Some(key) = host.association.filter(|_| replaced_volume.is_some()) {
+                    self.forget_namespace(key, nsid);
+                }
+                self.notify_namespace_change(host_id, nsid);
+            } else if is_resized {
+                self.announce_growth(now, host_id, nsid);
+            } else if let Some(key) = host.association {
+                self.associations.entry(key).and_modify(|current| current.scans.restart_rescans(now, nsid));
+                self.announce_if_reportable(now, key, host_id, nsid);
             }
         }
         if has_new_namespace {
@@ -329,25 +363,26 @@ impl NvmeServer {
         };
         host.namespaces.remove(&nsid);
         if let Some(key) = host.association {
-            if let Some(association) = self.associations.get_mut(&key) {
-                association.identified_namespaces.remove(&nsid);
-            }
-            self.notify_namespace_change(now, host_id, nsid);
+            self.forget_namespace(key, nsid);
+            self.notify_namespace_change(host_id, nsid);
             self.readmit_held_commands(now, key);
         }
     }
 
-    fn notify_namespace_change(&mut self, now: Timestamp, host_id: HostId, nsid: u32) {
+    fn forget_namespace(&mut self, key: ConnectionKey, nsid: u32) {
+        if let Some(association) = self.associations.get_mut(&key) {
+            association.identified_namespaces.remove(&nsid);
+            association.scans.forget_namespace(nsid);
+        }
+    }
+
+    pub(super) fn notify_namespace_change(&mut self, host_id: HostId, nsid: u32) {
         let Some(host) = self.hosts.get(&host_id) else { return };
         let Some((key, association)) =
             host.association.and_then(|key| Some((key, self.associations.get_mut(&key)?)))
         else {
             return;
         };
-        if host.namespaces.len() > association.namespace_capacity {
-            // The host sizes its ANA log buffer when it connects.
-            return self.end_association(now, key);
-        }
         if association.changed_namespaces.len() <= MAX_CHANGED_NAMESPACE_COUNT {
             association.changed_namespaces.push(nsid);
         }

@@ -17,6 +17,7 @@ use voldrain_types::{
 };
 
 use super::buffers::{LaneKey, RetryReservation};
+use super::sizes::SizeProbe;
 use super::{
     BUFFER_TIMEOUT, ChangeCount, ConnectionKey, HOLD_TIMEOUT, NvmeServer, Output, TRANSFER_TIMEOUT,
     encode_clock,
@@ -357,8 +358,15 @@ impl NvmeServer {
         let is_confirmed = is_confirmed || self.skips_round_trip;
         let reason = match path_state {
             PathState::Optimized { epoch } if is_confirmed => {
-                if let Err(status) = self.submit_command(now, index, volume_id, epoch) {
-                    self.finish_command(index, Err(status));
+                match self.submit_command(now, index, volume_id, epoch) {
+                    Ok(()) => {}
+                    // A newer target may have announced a larger size.
+                    Err(Status::LBA_OUT_OF_RANGE) if !self.has_lease(now) => {
+                        let IoCommand { connection, host, id, nsid, .. } = self.remove_command(index);
+                        let probe = SizeProbe::OutOfRange { key: connection, command_id: id };
+                        self.start_size_probe(now, host, nsid, probe);
+                    }
+                    Err(status) => self.finish_command(index, Err(status)),
                 }
                 return;
             }
@@ -396,6 +404,7 @@ impl NvmeServer {
         let mut unanswered_count = 0;
         let mut submit_operation = |operation| {
             let tag = index as u64 | u64::from(unanswered_count) << 32;
+            let is_continuation = unanswered_count > 0;
             unanswered_count += 1;
             self.outputs.push_back(Output::Request(HostRequest {
                 tag,
@@ -406,6 +415,7 @@ impl NvmeServer {
                 delay_cause,
                 deadline,
                 operation,
+                is_continuation,
             }));
         };
         match command.operation {
@@ -441,6 +451,9 @@ impl NvmeServer {
 
     /// Completes a request. A `PathState` that caused its failure must have been passed in before.
     pub fn handle_host_response(&mut self, now: Timestamp, response: HostResponse) {
+        if self.handle_probe_response(now, &response) {
+            return;
+        }
         let index = response.tag as u32 as usize;
         let Some(command) = self.commands.get_mut(index) else { return };
         let expected_bytes = if command.is_read() { command.length_bytes as usize } else { 0 };

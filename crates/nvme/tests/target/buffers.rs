@@ -208,3 +208,21 @@ fn short_reads_do_not_each_wait_for_a_round_of_long_writes() {
     }
     assert_eq!(fixture.requests.len(), 8);
 }
+
+#[test]
+fn queue_has_128_entries_with_the_least_memory() {
+    let mut fixture = Fixture::new_without_snapshot();
+    let (shard_index, shard_count, buffer_bytes) = (0, 1, 8 << 20);
+    fixture.target = NvmeServer::new(ServerConfig {
+        node: NODE,
+        shard_index,
+        shard_count,
+        random_seed: [0; 32],
+        buffer_bytes,
+    });
+    fixture.apply_snapshot(create_host(HOST));
+    let admin = fixture.connect_host().admin;
+    let capabilities =
+        fixture.execute_command(admin, Operation::GetProperty { offset: property::CAPABILITIES });
+    assert_eq!(capabilities.result as u16, 127);
+}

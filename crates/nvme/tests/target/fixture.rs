@@ -76,6 +76,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         attachments: vec![Attachment { host, nsid }],
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
+        is_size_withheld: false,
         history_epoch: Default::default(),
         min_position: Default::default(),
         revision: Default::default(),
@@ -113,6 +114,8 @@ pub struct Fixture {
     pub is_reading: bool,
     pub requests: VecDeque<HostRequest>,
     pub events: Vec<Output>,
+    /// From the latest `HostStatus`. `events` has each without this field, unless nothing else has changed.
+    pub unidentified_volumes: Vec<VolumeId>,
     sockets: HashMap<ConnectionKey, HostSocket>,
     next_command_id: u16,
 }
@@ -139,6 +142,7 @@ impl Fixture {
             is_reading: true,
             requests: VecDeque::new(),
             events: Vec::new(),
+            unidentified_volumes: Vec::new(),
             sockets: HashMap::new(),
             next_command_id: 0xF000,
         }
@@ -176,6 +180,14 @@ impl Fixture {
                     self.read_socket(key);
                     self.sockets.get_mut(&key).unwrap().is_closed = true;
                     self.target.handle_connection_closed(self.now, key);
+                }
+                Output::HostStatus(mut status) => {
+                    let volumes = std::mem::take(&mut status.unidentified_volumes);
+                    let previous_status = HostStatus { host: status.host, ..self.get_host_status() };
+                    if volumes == self.unidentified_volumes || status != previous_status {
+                        self.events.push(Output::HostStatus(status));
+                    }
+                    self.unidentified_volumes = volumes;
                 }
                 event => self.events.push(event),
             }

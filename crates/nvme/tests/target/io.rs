@@ -142,10 +142,11 @@ fn small_read_overtakes_the_rest_of_a_large_one() {
 }
 
 #[test]
-fn command_beyond_the_queue_size_terminates_the_association() {
+fn only_a_command_beyond_the_largest_queue_size_terminates_the_association() {
+    // The queue has 128 entries, but Linux keeps the depth of its first connection.
     let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
-    (0..129).for_each(|_| fixture.send_write(io, 1));
-    assert_eq!(fixture.requests.len(), 128);
+    (0..1025).for_each(|_| fixture.send_write(io, 1));
+    assert_eq!(fixture.requests.len(), 1024);
     assert_eq!(fixture.receive_pdu(io), Some(Pdu::ControllerTermination(ProtocolError::Sequence)));
     assert!(fixture.is_closed(io) && fixture.is_closed(admin));
 }
@@ -197,4 +198,16 @@ fn io_restarts_the_keep_alive_timer_as_identify_announces() {
         fixture.execute_command(io, Operation::Flush { nsid: NSID });
     }
     assert!(!fixture.is_closed(admin) && !fixture.is_closed(io));
+}
+
+#[test]
+fn further_ranges_of_a_discard_are_continuations() {
+    let (mut fixture, Queues { io, .. }) = Fixture::new_serving();
+    let ranges = [0, 8, 16].map(|start_block| BlockRange { start_block, block_count: 1 }.encode());
+    let discard = Operation::DatasetManagement { nsid: NSID, range_count: 3, deallocate: true };
+    fixture.send_capsule(io, discard, ranges.as_flattened());
+    assert_eq!(
+        Vec::from_iter(fixture.requests.iter().map(|request| request.is_continuation)),
+        [false, true, true]
+    );
 }

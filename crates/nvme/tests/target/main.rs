@@ -6,6 +6,8 @@ mod fixture;
 mod io;
 mod notices;
 mod random_input;
+mod scans;
 mod shards;
+mod sizes;
 mod unauthenticated;
 mod write_fencing;

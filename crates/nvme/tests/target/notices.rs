@@ -87,18 +87,24 @@ fn delta_replica_is_not_a_path() {
 }
 
 #[test]
-fn host_reconnects_for_a_larger_ana_log_when_its_namespaces_exceed_the_first() {
+fn ana_log_fits_the_buffer_of_a_host_that_connected_with_fewer_namespaces() {
     let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
-    for nsid in 100..1124 {
-        assert!(!fixture.is_closed(admin));
-        fixture.apply_update(assign_record(create_record(VolumeId(nsid.into()), HOST, nsid)));
-    }
-    assert!(fixture.is_closed(admin));
-    let admin = fixture.connect_host().admin;
     let page = fixture.fetch_page(admin, Operation::Identify { kind: identify_kind::CONTROLLER, nsid: 0 });
     let controller = IdentifyController::decode(&page).unwrap();
-    assert!(controller.max_namespace_count > 1025);
+    let length = controller.get_ana_log_bytes();
     assert!(controller.get_ana_log_bytes() <= controller.get_max_transfer_bytes().unwrap());
+    let records = (100..100 + 16_383).map(|nsid| create_record(VolumeId(nsid.into()), HOST, nsid));
+    let assignments = records.flat_map(|record| assign_record(record).assignments).collect();
+    fixture.apply_update(Update { assignments, ..Update::default() });
+    assert!(!fixture.is_closed(admin));
+
+    let read_log = Operation::GetLogPage { log_id: log_id::ANA, retain_event: false, offset: 0, length };
+    fixture.send_command(admin, read_log, DataTransfer::Transport(length as u32), &[]);
+    let entries = decode_ana_log(&fixture.receive_data(admin)).unwrap();
+    let optimized = Vec::from_iter(entries.iter().filter(|entry| entry.state == AnaState::Optimized));
+    assert_eq!((entries.len(), optimized.len(), optimized[0].nsid), (16_384, 1, NSID));
+    let namespace = IdentifyNamespace::decode(&fixture.fetch_page(admin, IDENTIFY_NAMESPACE)).unwrap();
+    assert_eq!(namespace.ana_group_id, optimized[0].group_id);
 }
 
 #[test]

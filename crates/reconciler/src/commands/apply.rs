@@ -338,6 +338,7 @@ fn create_volume(
         attachments: Vec::new(),
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
+        is_size_withheld: false,
         history_epoch: Default::default(),
         min_position: Default::default(),
         revision: cluster.record.revision,

@@ -6,7 +6,7 @@ mod resyncs;
 
 use std::collections::BTreeSet;
 
-use voldrain_types::{FailureReason, Member, MemberHealth, TargetPhase, VolumeId};
+use voldrain_types::{Attachment, FailureReason, Member, MemberHealth, Role, TargetPhase, VolumeId};
 
 use self::additions::add_new_members;
 pub(crate) use self::additions::add_restore_member;
@@ -29,6 +29,7 @@ impl Membership {
     }
 
     pub fn reconcile_volume(&mut self, cluster: &mut ClusterState, id: VolumeId) {
+        record_known_paths(cluster, id);
         let volume = &cluster.volumes[&id];
         let record = volume.get_record();
         record.iter_required_members().for_each(|member| self.resyncs.release_slot(member.node, id));
@@ -169,4 +170,19 @@ fn describe_failure(health: MemberHealth) -> &'static str {
         MemberHealth::Failed(FailureReason::Refused) => "the replica failed: its storage failed or lacks it",
         MemberHealth::Pending | MemberHealth::Behind | MemberHealth::Ready => "the replica failed",
     }
+}
+
+/// A member that is not in sync may not have its record yet, so its node's report says nothing about the namespace.
+fn record_known_paths(cluster: &mut ClusterState, id: VolumeId) {
+    let volume = &cluster.volumes[&id];
+    let record = volume.get_record();
+    let known_paths = record.attachments.iter().flat_map(|&Attachment { host, .. }| {
+        let cluster = &*cluster;
+        let is_known = move |member: &&Member| {
+            volume.observed.known_paths.contains(&(host, member.replica))
+                || (member.role == Role::InSync && cluster.has_path(host, volume, member.node))
+        };
+        record.members.iter().filter(is_known).map(move |member| (host, member.replica))
+    });
+    cluster.observe_volume(id).known_paths = known_paths.collect();
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use voldrain_types::{HostId, NodeId};
+use voldrain_types::{HostId, NodeId, VolumeId};
 
 use crate::state::{
     ClusterState, ReportState, SilenceReport, Volume, find_silence_report, withdraw_silence_report,
@@ -29,6 +29,13 @@ pub fn record_silent_path(cluster: &mut ClusterState, host: HostId, node: NodeId
     cluster.mark_path_dirty(host, node);
     let message = format!("host {} gets no answer from it", cluster.hosts[&host].record.host_nqn);
     cluster.log_node_event("silent-path", node, message);
+}
+
+/// The hosts of `volume` have read its prepared state from `node`, which withdraws their reports like a reconnection.
+pub fn withdraw_reports(cluster: &mut ClusterState, volume: VolumeId, node: NodeId) {
+    for attachment in cluster.volumes[&volume].get_record().attachments.clone() {
+        withdraw_silence_report(cluster, attachment.host, node);
+    }
 }
 
 fn is_reported(cluster: &ClusterState, host: HostId, node: NodeId) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use voldrain_api::NodeState;
 use voldrain_types::control::{CredentialStatus, DeletionOrder, DiskHealth, NodeStatistics, Report};
 use voldrain_types::{DiskKey, HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, VolumeId};
@@ -153,8 +154,12 @@ impl ClusterState {
             std::mem::replace(&mut observed.first_report, FirstReport::Received) != FirstReport::Received;
         if is_first {
             observed.unassigned_replicas.clear();
+            observed.unidentified_volumes.clear();
             self.forget_host_connections(id);
             self.mark_node_dirty(id);
+        }
+        for status in &report.hosts {
+            self.set_unidentified_volumes(id, status.host, &status.unidentified_volumes);
         }
         let unassigned = report.unassigned_replicas.iter().map(|replica| (replica.replica, *replica));
         self.observe_node(id).unassigned_replicas.extend(unassigned);
@@ -172,6 +177,18 @@ impl ClusterState {
                 self.mark_path_dirty(host, id);
             }
         }
+    }
+
+    fn set_unidentified_volumes(&mut self, node: NodeId, host: HostId, volumes: &[VolumeId]) {
+        let (current, entries) = (
+            FxHashSet::from_iter(volumes.iter().copied()),
+            &mut self.observe_node(node).unidentified_volumes,
+        );
+        let previous = entries.remove(&host).unwrap_or_default();
+        let mut changed_volumes = Vec::from_iter(previous.symmetric_difference(&current).copied());
+        entries.extend((!current.is_empty()).then_some((host, current)));
+        changed_volumes.sort_unstable();
+        changed_volumes.into_iter().for_each(|id| self.work.mark_dirty(id));
     }
 
     fn set_host_connection(&mut self, node: NodeId, host: HostId, is_connected: bool) {

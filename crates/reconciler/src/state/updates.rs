@@ -203,7 +203,13 @@ impl ClusterState {
         if record.members != before.members {
             record.membership_version = record.membership_version.max(before.membership_version.next());
         }
-        if record.size_bytes != before.size_bytes || record.attachments != before.attachments {
+        if record.size_bytes > before.size_bytes {
+            record.is_size_withheld |= !before.attachments.is_empty() && record.members.len() > 1;
+            (volume.observed.growth_applied_at, volume.observed.growth_poll_interval) = Default::default();
+        }
+        if (record.size_bytes, record.is_size_withheld) != (before.size_bytes, before.is_size_withheld)
+            || record.attachments != before.attachments
+        {
             volume.definition_revision = None;
         }
         if has_served {
@@ -217,6 +223,10 @@ impl ClusterState {
             .retain(|status| record.members.iter().any(|member| member.replica == status.replica));
         self.writes.enqueue(RecordKey::Volume(id), priority);
         self.reindex_volume(&before, &record);
+        // A growth changes nothing that nodes report.
+        if record.is_size_withheld && record.size_bytes > before.size_bytes {
+            self.work.mark_dirty(id);
+        }
     }
 
     /// Changes the parts of a stored volume that are outside its record.

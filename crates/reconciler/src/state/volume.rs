@@ -5,8 +5,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use voldrain_api::VolumeHealth;
 use voldrain_types::{
-    Backoff, Epoch, FailureReason, Member, MemberHealth, MemberStatus, MembershipVersion, NodeId, ReplicaId,
-    ReplicaStatus, Role, StoreRevision, TargetStatus, Timestamp, VolumeRecord,
+    Backoff, Epoch, FailureReason, HostId, Member, MemberHealth, MemberStatus, MembershipVersion, NodeId,
+    ReplicaId, ReplicaStatus, Role, StoreRevision, TargetStatus, Timestamp, VolumeRecord,
 };
 
 use super::planned_moves::{Move, MoveStage, MoveState};
@@ -79,6 +79,11 @@ pub(crate) struct VolumeObservation {
     /// The highest `TargetStatus::committed`, and when it may next become `VolumeRecord::min_position`.
     pub committed: voldrain_types::Position,
     pub next_position_write_at: Timestamp,
+    /// While its size is withheld: since when the target has had that size, and the time until the next check.
+    pub growth_applied_at: Option<Timestamp>,
+    pub growth_poll_interval: Duration,
+    /// The members to which each attached host has had a path. Linux keeps those paths while it is cut off.
+    pub known_paths: SmallVec<[(HostId, ReplicaId); 3]>,
 }
 
 impl VolumeObservation {

@@ -53,6 +53,13 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
                 record.min_copies
             ),
         ),
+        BlockerCause::HostHasNoPath { host, destination }
+            if cluster.nodes[&destination].observed.connected_hosts.contains(&host) =>
+        {
+            let (host_nqn, node) = (&cluster.hosts[&host].record.host_nqn, get_name(destination));
+            let remedy = "wait for its scan, run `nvme ns-rescan` on it, or detach it";
+            ("host-has-no-path", format!("host {host_nqn} has not found the volume on {node} yet; {remedy}"))
+        }
         BlockerCause::HostHasNoPath { host, destination } => (
             "host-has-no-path",
             format!(

@@ -206,6 +206,12 @@ fn explain_wait(cluster: &ClusterState, volume: &Volume) -> Blocker {
                 ("moving", format!("the target is moving to {}", cluster.get_node_name(planned.destination)))
             }
         }
+    } else if record.is_size_withheld && volume.health != VolumeHealth::Unavailable {
+        let target = cluster.get_node_name(record.target_node);
+        (
+            "pending",
+            format!("hosts learn the new size once {target} has it; check its link to the controller"),
+        )
     } else if let Some(message) = describe_volume(cluster, volume) {
         (volume.health.as_str(), message)
     } else if volume.placement_failure.for_replica {

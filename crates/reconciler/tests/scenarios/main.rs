@@ -10,6 +10,7 @@ mod drain;
 mod failover_cost;
 mod failures;
 mod fuzzed_records;
+mod host_paths;
 mod hosts;
 mod hung_disks;
 mod model;

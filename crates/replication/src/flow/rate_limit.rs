@@ -29,8 +29,8 @@ impl RateLimiter {
 
     /// Returns `request` if it is within the limits, and otherwise keeps it.
     pub fn admit_request(&mut self, now: Timestamp, mut request: HostRequest) -> Option<HostRequest> {
-        if self.delayed_requests.is_empty() && self.get_ready_time() <= now {
-            self.charge_request(now, &request.operation);
+        if self.delayed_requests.is_empty() && (request.is_continuation || self.get_ready_time() <= now) {
+            self.charge_request(now, &request);
             return Some(request);
         }
         if let HostOperation::Write { data, .. } = &mut request.operation {
@@ -43,8 +43,8 @@ impl RateLimiter {
 
     pub fn take_ready_request(&mut self, now: Timestamp) -> Option<HostRequest> {
         let is_ready = self.get_ready_time() <= now;
-        let request = self.delayed_requests.pop_front_if(|_| is_ready)?;
-        self.charge_request(now, &request.operation);
+        let request = self.delayed_requests.pop_front_if(|request| is_ready || request.is_continuation)?;
+        self.charge_request(now, &request);
         Some(request)
     }
 
@@ -69,8 +69,8 @@ impl RateLimiter {
         self.busy_until[0].max(self.busy_until[1]).saturating_sub(BURST_DURATION)
     }
 
-    fn charge_request(&mut self, now: Timestamp, operation: &HostOperation) {
-        let length_bytes = match operation {
+    fn charge_request(&mut self, now: Timestamp, request: &HostRequest) {
+        let length_bytes = match &request.operation {
             HostOperation::Read { length_bytes, .. } => u64::from(*length_bytes),
             HostOperation::Write { data, .. } => data.len() as u64,
             HostOperation::Zero { .. } => 0,
@@ -80,7 +80,39 @@ impl RateLimiter {
                 *busy_until = now.max(*busy_until) + Duration::from_nanos(amount * 1_000_000_000 / limit);
             }
         };
-        charge(&mut self.busy_until[0], 1, self.limits.max_iops);
+        charge(&mut self.busy_until[0], u64::from(!request.is_continuation), self.limits.max_iops);
         charge(&mut self.busy_until[1], length_bytes, self.limits.max_bytes_per_second);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_discard(range_index: u64) -> HostRequest {
+        HostRequest {
+            tag: range_index,
+            host: Default::default(),
+            volume: Default::default(),
+            epoch: Default::default(),
+            received_at: Timestamp::ZERO,
+            delay_cause: Default::default(),
+            deadline: None,
+            operation: HostOperation::Zero { offset_bytes: range_index << 13, length_bytes: 4096 },
+            is_continuation: range_index > 0,
+        }
+    }
+
+    #[test]
+    fn discard_with_many_ranges_counts_as_one_request() {
+        let mut limiter = RateLimiter::default();
+        limiter.set_limits(RateLimits { max_iops: NonZeroU64::new(1), ..RateLimits::default() });
+        let mut admit_command = || {
+            (0..256).filter_map(|index| limiter.admit_request(Timestamp::ZERO, build_discard(index))).count()
+        };
+        assert_eq!([admit_command(), admit_command(), admit_command()], [256, 0, 0]);
+        for now in [1, 2].map(Timestamp::from_secs) {
+            assert_eq!(std::iter::from_fn(|| limiter.take_ready_request(now)).count(), 256);
+        }
     }
 }

@@ -8,6 +8,7 @@ mod ghost_writes;
 mod guest;
 mod kernel_target;
 mod maintenance;
+mod outdated_nodes;
 mod overload;
 mod pauses;
 mod silent_target;

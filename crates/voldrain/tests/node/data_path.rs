@@ -2,13 +2,18 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::{RngCore, SeedableRng};
+use rustix::process::Signal;
 use tempfile::{TempDir, tempdir};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use uuid::Uuid;
 use voldrain_client::{Host, HostConfig, Volume};
+use voldrain_nvme::codec::{
+    ANY_CONTROLLER_ID, Command, ConnectData, DISCOVERY_NQN, DataTransfer, Operation, Pdu, TransmitQueue,
+};
 use voldrain_transport::{CertificateAuthority, Credentials, Identity, TlsFiles};
 use voldrain_types::control::{Assignment, ControllerMessage, HostEntry, Update};
 use voldrain_types::*;
@@ -24,7 +29,7 @@ struct ScriptedCluster {
     streams: Vec<NodeStream>,
     record: VolumeRecord,
     revision: StoreRevision,
-    _nodes: Vec<NodeProcess>,
+    nodes: Vec<NodeProcess>,
 }
 
 fn issue_certificate(authority: &CertificateAuthority, identity: &str, directory: &Path) -> TlsFiles {
@@ -78,6 +83,7 @@ impl ScriptedCluster {
             attachments: vec![Attachment { host: HostId(6), nsid: 1 }],
             lifecycle: if epoch > Epoch(1) { Lifecycle::Active } else { Lifecycle::Creating },
             deferrable_replica: None,
+            is_size_withheld: false,
             history_epoch: Default::default(),
             min_position: Default::default(),
             revision: Default::default(),
@@ -110,7 +116,7 @@ impl ScriptedCluster {
                 .send_message(ControllerMessage::Snapshot { cluster: CLUSTER, node, update: update.clone() })
                 .await;
         }
-        let mut cluster = Self { streams, record, revision: update.revision, _nodes: nodes };
+        let mut cluster = Self { streams, record, revision: update.revision, nodes };
         cluster.wait_until_serving().await;
         cluster.record.lifecycle.initialize();
         cluster.send_record(None).await;
@@ -202,4 +208,39 @@ async fn io_continues_without_a_controller() {
     check_round_trips(&volume, 1).await;
     cluster.streams.clear();
     check_round_trips(&volume, 2).await;
+}
+
+/// A send after a reset would raise SIGPIPE in the thread of a Linux host's application.
+#[tokio::test]
+async fn node_that_stops_does_not_reset_a_host_that_is_sending() {
+    let (mut cluster, _root) = start_cluster(false).await;
+    // It returns once the node serves the volume.
+    cluster.open_volume().await;
+    let mut socket =
+        tokio::net::TcpStream::connect(cluster.streams[0].hello.nvme_endpoint.to_string()).await.unwrap();
+    let connect = Operation::Connect {
+        queue_id: 0,
+        queue_size: 32,
+        disable_flow_control: false,
+        keep_alive_timeout_ms: 0,
+    };
+    let (host_nqn, subsystem_nqn) = (HOST_NQN.into(), DISCOVERY_NQN.into());
+    let data =
+        ConnectData { controller_id: ANY_CONTROLLER_ID, host_nqn, subsystem_nqn, ..Default::default() };
+    let mut output = TransmitQueue::default();
+    output.push(Pdu::InitializeRequest(Default::default()));
+    let command = Command::new(0, connect, DataTransfer::InCapsule(1024));
+    output.push(Pdu::Command { command, data: data.encode().to_vec().into() });
+    socket.write_all_buf(&mut output).await.unwrap();
+    // ICResp, and the response with which a shard has taken the connection.
+    run_with_timeout(socket.read_exact(&mut [0; 128 + 24])).await.unwrap();
+
+    cluster.nodes[0].send_signal(Signal::TERM);
+    cluster.streams[0].wait_for_shutdown_request().await;
+    let permitted_at = Instant::now();
+    cluster.streams[0].send_message(ControllerMessage::ShutdownPermitted).await;
+    assert_eq!(run_with_timeout(socket.read(&mut [0])).await.unwrap(), 0);
+    let result = socket.write_all(&vec![0; 8 << 20]).await;
+    assert!(result.is_ok() || permitted_at.elapsed() >= Duration::from_secs(1), "{result:?} within 1 s");
+    assert!(cluster.nodes[0].wait_for_exit().await.success());
 }

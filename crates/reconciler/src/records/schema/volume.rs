@@ -43,6 +43,7 @@ define_schema! {
         2 => name: String,
         3 => uuid: Bytes,
         4 => size_bytes: u64,
+        130 => is_size_withheld: bool,
         5 => logical_block_size: u32,
         6 => replica_count: u32,
         7 => min_copies: u32,

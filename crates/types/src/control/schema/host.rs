@@ -44,6 +44,7 @@ define_schema! {
     message HostStatus for crate::HostStatus {
         1 => host: u32,
         2 => used_secrets: Vec<u64>,
+        130 => unidentified_volumes: Vec<u64>,
         3 => conflicting_addresses: Vec<String>,
         4 => candidates: Vec<Initiator>,
         5 => probe_result: Option<HostProbeResult>,

@@ -28,7 +28,11 @@ impl Queue {
     ) -> Result<(Self, u16)> {
         let path = attachment.paths.iter().find(|path| path.node == node).unwrap();
         let stream = TcpStream::connect((path.address.as_str(), path.port)).await?;
-        let mut queue = Self { stream, decoder: Decoder::new(Sender::Controller, 0), input: BytesMut::new() };
+        let mut queue = Self {
+            stream,
+            decoder: Decoder::new(Sender::Controller, BLOCK_BYTES as usize),
+            input: BytesMut::new(),
+        };
         queue.exchange_pdu(Pdu::InitializeRequest(Default::default())).await?;
         let data = ConnectData {
             host_id: uuid::Uuid::from_u128(7),
@@ -52,10 +56,14 @@ impl Queue {
         output.push(pdu);
         self.stream.write_all_buf(&mut output).await?;
         loop {
-            if let Some(pdu) = self.decoder.decode(&mut self.input)? {
-                return Ok(pdu);
+            match self.decoder.decode(&mut self.input)? {
+                Some(Pdu::ControllerData { .. }) => {}
+                Some(pdu) => return Ok(pdu),
+                None => ensure!(
+                    self.stream.read_buf(&mut self.input).await? > 0,
+                    "the node closed the connection"
+                ),
             }
-            ensure!(self.stream.read_buf(&mut self.input).await? > 0, "the node closed the connection");
         }
     }
 
@@ -81,13 +89,29 @@ impl Queue {
     }
 }
 
-/// Connects to `node` and writes block 0. The association lasts until the returned queues are dropped.
-async fn connect_and_write(attachment: &Attachment, node: &str) -> Result<[Queue; 2]> {
+/// Connects to `node`, moves the target there and writes block 0. The association lasts until the returned queues are dropped.
+async fn connect_and_write(workspace: &Workspace, attachment: &Attachment, node: &str) -> Result<[Queue; 2]> {
     let (mut admin, controller_id) = Queue::connect(attachment, node, 0, ANY_CONTROLLER_ID).await?;
     let enable =
         Operation::SetProperty { offset: property::CONFIGURATION, value: property::CONFIGURATION_ENABLE };
     admin.execute_command(enable, DataTransfer::None, &[]).await?;
     let (mut io, _) = Queue::connect(attachment, node, 1, controller_id).await?;
+    let page = DataTransfer::Transport(BLOCK_BYTES);
+    let identify = Operation::Identify { kind: identify_kind::NAMESPACE, nsid: attachment.nsid };
+    admin.execute_command(identify, page, &[]).await?;
+    // A move waits until the host has read the destination's state.
+    let poll_ana_log = async {
+        let length = BLOCK_BYTES.into();
+        let read_log = Operation::GetLogPage { log_id: log_id::ANA, retain_event: false, offset: 0, length };
+        while admin.execute_command(read_log, page, &[]).await.is_ok() {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    let arguments = format!("move v --to {node} --timeout 5s");
+    tokio::select! {
+        _ = workspace.run(&arguments) => {}
+        () = poll_ana_log => {}
+    }
     let write = Operation::Write { nsid: attachment.nsid, start_block: 0, block_count: 1 };
     io.execute_command(write, DataTransfer::Transport(BLOCK_BYTES), &[1; BLOCK_BYTES as usize]).await?;
     Ok([admin, io])
@@ -113,8 +137,7 @@ async fn only_one_of_two_identical_clones_on_different_nodes_writes() {
     // Under load, a failover can undo a move, so each clone tries until the target is on its node.
     for node in ["node-0", "node-1"] {
         wait_until("the clone writes, or the conflict is noticed", async || {
-            workspace.run(&format!("move v --to {node} --timeout 5s")).await;
-            let queues = connect_and_write(&attachment, node).await;
+            let queues = connect_and_write(&workspace, &attachment, node).await;
             queues.map(|queues| clones.push(queues)).is_ok()
                 || workspace.run_ok("status").await.stdout.contains("several machines")
         })

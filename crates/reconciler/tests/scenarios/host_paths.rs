@@ -1,0 +1,134 @@
+//! What hosts may learn of a volume's size, and which paths they are known to have.
+
+use std::time::Duration;
+
+use voldrain_api::{self as api, NodeState};
+use voldrain_reconciler::Command;
+use voldrain_types::control::MAX_SIZE_WITHHOLDING_DURATION;
+use voldrain_types::{HostId, HostStatus, VolumeId};
+
+use crate::model::Model;
+use crate::operator::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const GROWN_SIZE_BYTES: u64 = 64 << 30;
+
+impl Model {
+    fn grow_volume(&mut self) {
+        let spec = api::VolumeSpec { size: api::Size(GROWN_SIZE_BYTES), ..build_spec("volume", &[0, 1, 2]) };
+        self.apply(vec![spec]).unwrap();
+    }
+
+    fn may_report_growth(&self, index: usize) -> bool {
+        let mut records = self.nodes[index].assignments.values().map(|assignment| &assignment.record);
+        records.any(|record| record.size_bytes == GROWN_SIZE_BYTES && !record.is_size_withheld)
+    }
+
+    fn set_unidentified(&mut self, index: usize, is_unidentified: bool) {
+        let unidentified_volumes = Vec::from_iter(is_unidentified.then_some(VolumeId(1)));
+        let status = HostStatus { host: HostId(1), unidentified_volumes, ..HostStatus::default() };
+        self.nodes[index].report.get_or_insert_default().hosts.push(status);
+    }
+}
+
+#[test]
+fn growth_is_announced_at_once_when_every_member_has_it() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    model.grow_volume();
+    let elapsed =
+        model.wait_until("it is announced", |model| (0..3).all(|index| model.may_report_growth(index)));
+    assert!(elapsed < SECOND / 5, "{elapsed:?}");
+}
+
+#[test]
+fn growth_is_withheld_while_the_target_lacks_it_also_by_the_next_leader() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    model.change_node(0, |node| node.is_cut_off = true);
+    model.grow_volume();
+    for _ in 0..2 {
+        model.wait_until("the growth arrives", |model| {
+            model.nodes[1].assignments[&VolumeId(1)].record.size_bytes == GROWN_SIZE_BYTES
+        });
+        model.run_for(SECOND / 2);
+        assert!(model.get_volume().target_node == "node-0" && !model.may_report_growth(1));
+        model.restart_controller();
+    }
+    model.change_node(0, |node| node.is_cut_off = false);
+    model.wait_until("it is announced", |model| (0..3).all(|index| model.may_report_growth(index)));
+}
+
+#[test]
+fn growth_is_withheld_until_the_lease_of_an_unheard_member_has_ended() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    model.change_node(2, |node| node.is_cut_off = true);
+    model.grow_volume();
+    let elapsed = model.wait_until("it is announced", |model| model.may_report_growth(0));
+    assert!(elapsed.abs_diff(MAX_SIZE_WITHHOLDING_DURATION) < SECOND * 3 / 4, "{elapsed:?}");
+}
+
+#[test]
+fn drain_waits_until_a_connected_host_has_identified_the_volume_on_the_destination() {
+    let mut model = Model::new(2, 2);
+    model.create_volume(&[0]);
+    model.is_copying_stalled = true;
+    model.drain(&[0], "patch", true);
+    model.wait_until("the copy starts", |model| model.get_role(1).is_some());
+    model.set_unidentified(1, true);
+    model.resume_copying();
+    model.run_for(60 * SECOND);
+    assert_eq!(model.list_blocker_reasons(0), ["host-has-no-path"]);
+    assert_eq!((model.get_volume().target_node.as_str(), model.get_volume().replicas.len()), ("node-0", 2));
+    model.set_unidentified(1, false);
+    model.wait_for_state(&[0], NodeState::Retired);
+    model.wait_until("the old replica is removed", |model| model.get_volume().replicas.len() == 1);
+}
+
+#[test]
+fn old_replica_stays_while_a_host_that_has_left_it_has_not_identified_the_new_one() {
+    let mut model = Model::new(2, 2);
+    model.create_volume(&[0]);
+    model.run_for(SECOND);
+    model.set_hosts_blocked(0, true);
+    model.set_unidentified(1, true);
+    model.drain(&[0], "patch", true);
+    model.wait_for_state(&[0], NodeState::Retired);
+    model.run_for(60 * SECOND);
+    assert_eq!(model.get_volume().replicas.len(), 2);
+    model.set_unidentified(1, false);
+    model.wait_until("the old replica is removed", |model| model.get_volume().replicas.len() == 1);
+}
+
+#[test]
+fn last_replica_that_a_cut_off_host_knows_stays_when_all_are_evacuated() {
+    let mut model = Model::new(6, 6);
+    model.create_volume(&[0, 1, 2]);
+    model.run_for(SECOND);
+    (0..6).for_each(|index| model.set_hosts_blocked(index, true));
+    model
+        .execute(Command::Evacuate(api::EvacuateRequest { nodes: get_names(&[0, 1, 2]), cancel: false }))
+        .unwrap();
+    model.run_for(120 * SECOND);
+    let count_old_replicas = |model: &Model| (0..3).filter_map(|index| model.get_role(index)).count();
+    assert_eq!((count_old_replicas(&model), model.get_volume().replicas.len()), (1, 4));
+    (3..6).for_each(|index| model.set_hosts_blocked(index, false));
+    model.wait_until("the old replica is removed", |model| count_old_replicas(model) == 0);
+}
+
+#[test]
+fn silent_path_report_does_not_undo_a_later_move() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    let silent_nodes = vec![model.nodes[0].assignments[&VolumeId(1)].record.target_node];
+    let status = HostStatus { host: HostId(1), silent_nodes, ..HostStatus::default() };
+    model.nodes[1].report.get_or_insert_default().hosts.push(status);
+    model.wait_until("the target leaves", |model| model.get_volume().target_node != "node-0");
+    model.run_for(SECOND);
+    model
+        .execute(Command::Move { volume: "volume".into(), request: api::MoveRequest { to: get_name(0) } })
+        .unwrap();
+    model.run_for(5 * SECOND);
+    assert_eq!(model.get_volume().target_node, "node-0");
+}
