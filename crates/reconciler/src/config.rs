@@ -13,6 +13,9 @@ pub struct Config {
     /// How long after the election a running node may still be unable to connect. See `set_uptime`.
     #[serde(skip)]
     pub remaining_reconnection_delay: Duration,
+    /// This process has neither led nor followed a live leader, so the store may have been rolled back unnoticed.
+    #[serde(skip)]
+    pub is_cold_start: bool,
     /// A node without a heartbeat for this long is offline.
     #[serde(with = "humantime_serde")]
     pub heartbeat_timeout: Duration,
@@ -62,6 +65,7 @@ impl Default for Config {
         Self {
             unix_time_at_origin_ms: 0,
             remaining_reconnection_delay: Duration::ZERO,
+            is_cold_start: false,
             heartbeat_timeout: Duration::from_millis(1500),
             mass_loss_timeout: Duration::from_secs(30),
             election_grace: Duration::from_secs(3),

@@ -13,6 +13,7 @@ use crate::drain::{
 use crate::failover::reconcile_target;
 use crate::failure_detector::{FailureDetector, apply_verdicts, is_leader_isolated};
 use crate::moves::rebalance::{FinishedRebalance, Requester};
+use crate::rollback::cold_start::advance_cold_start;
 use crate::rollback::confirmation::confirm_volume_by_members;
 use crate::state::LinkEvidence;
 use crate::{Reconciler, Reply, rollout};
@@ -129,6 +130,7 @@ impl Reconciler {
         let (had_delayed_snapshots, was_collecting) =
             (self.has_delayed_snapshots(), self.recovery.is_collecting());
         self.recovery.advance(&mut self.cluster);
+        advance_cold_start(&mut self.cluster, &self.rollouts.measurements);
         if had_delayed_snapshots {
             self.admit_joining_nodes();
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 pub use self::fences::{DeletionFence, DetachedHosts};
 pub use self::format::LoadError;
-pub use self::history::{SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
+pub use self::history::{ColdStart, SkippedRange, StoreHistory, StoreOrigin, StoreRecovery};
 pub use self::rollout::{HealthBaseline, RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
 use uuid::Uuid;
 use voldrain_types::control::{AcceptedSecrets, Endpoint, Hello};

@@ -145,6 +145,7 @@ impl Leader {
         let reports = Reports::load(stored_reports, &records, activity.clone(), leadership.clone());
         let policy = voldrain_reconciler::Config {
             unix_time_at_origin_ms: get_unix_time_ms(),
+            is_cold_start: detector.is_cold_start(),
             ..config.policy.clone()
         };
         let reconciler = Reconciler::new(policy, rand::random(), records, Timestamp::ZERO)?;

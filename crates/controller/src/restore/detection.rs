@@ -13,7 +13,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -33,24 +33,32 @@ pub struct RestoreDetector {
     watermark: watch::Sender<SavedWatermark>,
     /// The store's revision when this controller last decided to depose a leader.
     disputed_revision: AtomicU64,
+    /// This process has raised the watermark, so no copy of a disk can have taken that back.
+    has_seen_commit: AtomicBool,
 }
 
 impl RestoreDetector {
     /// Without a `directory`, the watermark lasts only as long as the process.
     pub fn open(directory: Option<&Path>) -> anyhow::Result<Self> {
-        let disputed_revision = AtomicU64::default();
+        let (disputed_revision, has_seen_commit) = Default::default();
         let Some(directory) = directory else {
-            tracing::warn!("without data_dir, etcd's data directories can be put back from a copy unnoticed");
+            tracing::warn!("without data_dir, only nodes reveal that etcd's data directories were put back");
             return Ok(Self {
                 file: None,
                 watermark: watch::Sender::new(SavedWatermark::Missing),
                 disputed_revision,
+                has_seen_commit,
             });
         };
         let file = WatermarkFile::open(directory)
             .with_context(|| format!("cannot write to data_dir {}", directory.display()))?;
         let watermark = watch::Sender::new(SavedWatermark::load(directory));
-        Ok(Self { file: Some((directory.to_owned(), Arc::new(file))), watermark, disputed_revision })
+        Ok(Self {
+            file: Some((directory.to_owned(), Arc::new(file))),
+            watermark,
+            disputed_revision,
+            has_seen_commit,
+        })
     }
 
     /// Puts the verdict and the store's origin into the cluster's record, before a new leader loads it.
@@ -82,8 +90,14 @@ impl RestoreDetector {
         false
     }
 
+    /// Whether only the nodes can reveal a store that was rolled back together with the watermark.
+    pub fn is_cold_start(&self) -> bool {
+        !self.has_seen_commit.load(Ordering::Relaxed)
+    }
+
     /// Notes a committed revision.
     pub fn raise_watermark(&self, watermark: Watermark) {
+        self.has_seen_commit.store(true, Ordering::Relaxed);
         self.watermark.send_if_modified(|saved| {
             let is_ahead =
                 |saved: Watermark| saved.cluster == watermark.cluster && saved.revision > watermark.revision;

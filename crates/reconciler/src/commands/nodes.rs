@@ -99,6 +99,7 @@ pub fn delete_node(
     let id = cluster.index.node_names.get(name).copied();
     if let Some(id) = id {
         check_removable(cluster, id, force)?;
+        cluster.record_abandoned_inventory(id);
         for volume in cluster.nodes[&id].index.volumes.clone() {
             if cluster.is_unconfirmed(volume) {
                 cluster.suspend_volume(volume);

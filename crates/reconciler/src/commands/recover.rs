@@ -8,6 +8,7 @@ use super::{Accepted, accept_volume};
 use crate::ClusterRecord;
 use crate::disks::DiskAdmission;
 use crate::redundancy::is_retirement_final;
+use crate::rollback::cold_start::end_cold_start;
 use crate::rollback::confirmation::{add_orphans, adopt_orphans, assume_store_current, collect_orphans};
 use crate::rollback::{Rollback, RollbackRecovery, describe_unheard_nodes};
 use crate::state::{ClusterState, Priority, Volume};
@@ -160,6 +161,14 @@ pub fn recover_store(
             evidence: format!("{actor} has declared it a backup"),
             highest_seen: None,
         }));
+    }
+    if end_cold_start(cluster) {
+        let message =
+            "volumes continue without the nodes that have not reported since the restart".to_owned();
+        cluster.log_event("store-assumed-current", Some(actor), None, None, message);
+        if cluster.record.history.recovery.is_some_and(|recovery| recovery.is_proven) {
+            return Ok(None);
+        }
     }
     let Some(description) = describe_rollback(cluster, recovery).or_else(|| describe_unheard_nodes(cluster))
     else {

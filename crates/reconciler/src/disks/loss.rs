@@ -3,6 +3,7 @@
 use voldrain_api::{ApiError, ErrorKind, VolumeHealth};
 use voldrain_types::{DiskKey, Member, NodeId};
 
+use crate::rollback::cold_start::describe_missing_witnesses;
 use crate::state::{ClusterState, Volume};
 
 const MAX_LISTED_VOLUMES: usize = 10;
@@ -41,12 +42,15 @@ impl DiskLoss {
         let others = || record.members.iter().filter(|member| member.node != self.node);
         let is_old =
             |member: &&Member| member.role.is_required() && cluster.is_unverified_successor(volume, member);
-        if cluster.is_unconfirmed(record.id)
-            && (cluster.may_lack_records_of_other_nodes(self.node)
-                // One member can have continued alone.
-                || record.min_copies == 1 && !cluster.nodes[&self.node].has_reported())
-        {
+        // With `min_copies` of 1, the member can have continued alone.
+        let may_be_outdated = || {
+            cluster.may_lack_records_of_other_nodes(self.node)
+                || record.min_copies == 1 && !cluster.nodes[&self.node].has_reported()
+        };
+        if cluster.is_unconfirmed(record.id) && may_be_outdated() {
             Some(format!("{}, so its record may be outdated", cluster.record.history.describe_rollback()))
+        } else if cluster.is_awaiting_witnesses(volume) && may_be_outdated() {
+            Some(describe_missing_witnesses(cluster))
         } else if !record.is_initialized() && !cluster.is_unconfirmed(record.id) {
             // No target acknowledges a write before its record is initialized.
             None

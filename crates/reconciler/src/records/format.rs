@@ -34,6 +34,7 @@ impl Record {
             Self::Cluster(cluster) => {
                 let recovery = cluster.history.recovery.filter(|recovery| recovery.has_unheard_nodes);
                 cluster.common_feature_level >= PROTECTED_FEATURE_LEVEL
+                    || cluster.history.cold_start.is_some()
                     || recovery.is_some_and(|recovery| recovery.has_abandoned_node)
             }
             // Release 0.2.0 drops the disks. Release 0.3.0 keeps them, and may lead until the node is upgraded.

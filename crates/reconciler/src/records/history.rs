@@ -6,7 +6,9 @@
 //! - A node that has seen a skipped revision proves a rollback, however late it connects.
 //! - Of two records of a volume, from any histories, the one with the higher revision was written later.
 
-use voldrain_types::{HostId, NodeId, StoreRevision};
+use std::collections::BTreeMap;
+
+use voldrain_types::{HostId, NodeId, RunId, StoreRevision};
 
 use super::ClusterRecord;
 
@@ -29,6 +31,18 @@ pub struct StoreHistory {
     pub recovery: Option<StoreRecovery>,
     /// Was committed so long ago that every controller which was running has seen it.
     pub settled_revision: StoreRevision,
+    pub cold_start: Option<ColdStart>,
+}
+
+/// The nodes that have not shown yet that the store is current, since a leader started that had followed no other.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ColdStart {
+    /// Each with its recorded run at that time.
+    pub pending_nodes: BTreeMap<NodeId, RunId>,
+    /// Former `pending_nodes` whose disks an operator has given up.
+    pub abandoned_count: u32,
+    /// Former `pending_nodes` that may have been rolled back with the store, and had only stale members.
+    pub restarted_count: u32,
 }
 
 /// Only the controller daemon interprets it.

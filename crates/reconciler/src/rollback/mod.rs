@@ -16,9 +16,11 @@
 //! - Until every node has reported, no node is retired, no rollout advances and no idle host is attached.
 //! - A recovery orders no deletion.
 //!
-//! This file detects a rollback and does step 1. `adoption` does step 2, and `confirmation` step 3.
+//! This file detects a rollback and does step 1. `adoption` does step 2, and `confirmation` step 3. `cold_start` waits for
+//! the nodes that may reveal a rollback.
 
 pub(crate) mod adoption;
+pub(crate) mod cold_start;
 pub(crate) mod confirmation;
 mod connection_wait;
 mod reported;
@@ -32,6 +34,7 @@ use voldrain_types::control::Hello;
 use voldrain_types::{Epoch, HostId, Member, NodeId, Role, StoreRevision, Timestamp, VolumeId};
 
 use self::adoption::{adopt_inventory, remove_deleted_records};
+use self::cold_start::{begin_cold_start, end_cold_start};
 use self::confirmation::{confirm_volumes_by_all_nodes, is_disk_known};
 use self::connection_wait::{CONNECTION_TIMEOUT, ConnectionWait};
 use crate::state::{ClusterState, FirstReport, Node, Priority, Volume, get_disk_name};
@@ -94,6 +97,9 @@ impl RollbackRecovery {
         } else if !cluster.volumes.is_empty() {
             let earliest_end = cluster.now + cluster.config.remaining_reconnection_delay;
             recovery.phase = Phase::Listening(ConnectionWait::default(), earliest_end);
+            if cluster.config.is_cold_start {
+                begin_cold_start(cluster);
+            }
         }
         defer_retirements(cluster, recovery.is_listening());
         recovery
@@ -102,6 +108,7 @@ impl RollbackRecovery {
     pub fn start(&mut self, cluster: &mut ClusterState, rollback: Rollback) {
         // An unconfirmed record keeps its revision when it is committed, so queued changes get theirs now.
         cluster.stamp_queued_volumes();
+        end_cold_start(cluster);
         record_recovery(cluster, rollback.highest_seen);
         defer_retirements(cluster, false);
         for id in cluster.index.node_ids.clone() {
@@ -218,7 +225,9 @@ impl RollbackRecovery {
         let record = volume.get_record();
         let is_silent =
             |member: &Member| member.role != Role::Stale && !cluster.nodes[&member.node].has_reported();
-        cluster.is_unconfirmed(record.id) || self.is_listening() && record.members.iter().any(is_silent)
+        cluster.is_unconfirmed(record.id)
+            || cluster.is_awaiting_witnesses(volume)
+            || self.is_listening() && record.members.iter().any(is_silent)
     }
 
     /// Whether the records may not show what the node holds.

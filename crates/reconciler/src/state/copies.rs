@@ -2,9 +2,10 @@
 //!
 //! A copy counts only on evidence that this leader has, so a change of leader can only turn a success into a refusal.
 
-use voldrain_types::{Member, NodeId};
+use voldrain_types::{Member, NodeId, Role};
 
 use super::{ClusterState, Node, Volume};
+use crate::ColdStart;
 use crate::coverage::count_write_copies;
 
 /// Why a member is not proven to hold the writes that its role promises.
@@ -95,9 +96,26 @@ impl ClusterState {
         self.record.history.has_unheard_nodes() && !node.has_reported() && !node.record.disks.is_lost()
     }
 
-    /// Whether a newer record of an unconfirmed volume may be, or may have been, on another node than `id`.
+    /// Whether, after a cold start, the volume may have continued without its members that have reported.
+    pub fn is_awaiting_witnesses(&self, volume: &Volume) -> bool {
+        let Some(cold_start) = &self.record.history.cold_start else { return false };
+        let ColdStart { pending_nodes, abandoned_count, restarted_count } = cold_start;
+        let record = volume.get_record();
+        let is_silent =
+            |member: &Member| member.role != Role::Stale && pending_nodes.contains_key(&member.node);
+        pending_nodes.len() as u32 + abandoned_count + restarted_count >= record.min_copies.into()
+            && record.members.iter().any(is_silent)
+    }
+
+    /// Whether a newer record of a volume may be, or may have been, on another node than `id`.
     pub fn may_lack_records_of_other_nodes(&self, id: NodeId) -> bool {
-        self.record.history.recovery.is_some_and(|recovery| recovery.has_abandoned_node)
+        let history = &self.record.history;
+        let is_silent =
+            |other: &NodeId| *other != id && self.nodes.get(other).is_some_and(|node| !node.has_reported());
+        history.recovery.is_some_and(|recovery| recovery.has_unheard_nodes && recovery.has_abandoned_node)
+            || history.cold_start.as_ref().is_some_and(|cold_start| {
+                cold_start.abandoned_count > 0 || cold_start.pending_nodes.keys().any(is_silent)
+            })
             || self.nodes.values().any(|node| node.record.id != id && self.has_unread_inventory(node))
     }
 
@@ -108,8 +126,13 @@ impl ClusterState {
             && (!self.record.history.is_suspected || self.may_lack_records_of_other_nodes(id))
     }
 
-    /// Call it before the node's disks are superseded.
+    /// Call it before the node is deleted or its disks are superseded.
     pub fn record_abandoned_inventory(&mut self, id: NodeId) {
+        if let Some(cold_start) = &mut self.record.history.cold_start
+            && cold_start.pending_nodes.remove(&id).is_some()
+        {
+            cold_start.abandoned_count += 1;
+        }
         if self.has_unread_inventory(&self.nodes[&id])
             && let Some(recovery) = &mut self.record.history.recovery
         {

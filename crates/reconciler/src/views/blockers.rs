@@ -9,6 +9,7 @@ use super::remedies::{
 };
 use crate::drain::blockers::{BlockerCause, iter_blocker_causes};
 use crate::redundancy::is_retirement_final;
+use crate::rollback::cold_start::describe_cold_start_wait;
 use crate::state::{ClusterState, Node, Volume};
 
 pub fn iter_blockers<'a>(cluster: &'a ClusterState, node: &'a Node) -> impl Iterator<Item = Blocker> {
@@ -126,6 +127,8 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
     let record = volume.get_record();
     if cluster.is_unconfirmed(record.id) {
         return Some(describe_unconfirmed_volume(cluster, volume));
+    } else if let Some(description) = describe_cold_start_wait(cluster, volume) {
+        return Some(description);
     }
     let list_nodes = |predicate: &dyn Fn(&Member) -> bool| {
         cluster.join_node_names(

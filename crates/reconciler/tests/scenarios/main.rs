@@ -3,6 +3,7 @@
 mod access;
 mod blockers;
 mod certificates;
+mod cold_start;
 mod commands;
 mod deletions;
 mod disks;

@@ -217,6 +217,12 @@ impl Model {
         self.nodes[index] = ModelNode { name, failure_domain, ..Default::default() };
     }
 
+    /// Puts back an earlier inventory of a node, which forgets the revisions that it has seen since.
+    pub fn roll_back_inventory(&mut self, index: usize, inventory: Inventory) {
+        self.kill_node(index);
+        (self.nodes[index].seen_revision, self.nodes[index].inventory) = (inventory.revision, inventory);
+    }
+
     pub fn kill_node(&mut self, index: usize) {
         self.change_node(index, |node| node.is_running = false);
         self.close_stream(index);

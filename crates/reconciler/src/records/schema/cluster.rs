@@ -1,6 +1,7 @@
 //! The cluster's record, and tombstones.
 
 use voldrain_schema::define_schema;
+use voldrain_types::{NodeId, RunId};
 
 define_schema! {
     message ClusterRecord for crate::ClusterRecord {
@@ -37,6 +38,18 @@ define_schema! {
         4 => recovery: Option<StoreRecovery>,
         5 => settled_revision: u64,
         6 => is_suspected: bool,
+        120 => cold_start: Option<ColdStart>,
+    }
+
+    message ColdStart for crate::ColdStart {
+        1 => pending_nodes: Vec<NodeRun>,
+        2 => abandoned_count: u32,
+        3 => restarted_count: u32,
+    }
+
+    entry NodeRun for (NodeId, RunId) {
+        1 => node: u32,
+        2 => run: u64,
     }
 
     oneof StoreOrigin for crate::StoreOrigin {

@@ -161,8 +161,10 @@ async fn check_power_loss(store: &str) {
         spawn_daemons(&fixture, &format!("{control_plane} {returning_nodes}"));
         if !returning_nodes.contains("node-0") {
             fixture.host.check_stall().await;
+            let fragment = "later writes may be on node-0, node-3, node-4, node-5; start each";
+            wait_for_message(&fixture, fragment).await;
             let message = fixture.workspace.run_ok("describe volume v").await.stdout;
-            assert!(message.contains("node-0; "), "{message}");
+            assert!(message.contains(fragment), "{message}");
             spawn_daemons(&fixture, "node-0");
         }
         fixture.host.check_contents().await;
@@ -321,6 +323,17 @@ async fn spare_controller_serves_no_old_data_from_copied_etcd_directories() {
         fixture.check_recovery().await;
         assert!(fixture.workspace.run_ok("get events").await.stdout.contains("store-rollback"));
     }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn spare_controller_that_cannot_detect_copied_etcd_directories_waits_for_witnesses() {
+    let fixture = lead_restored_store_by_spare(false).await;
+    fixture.control("thaw", "node-0 node-1").await;
+    wait_for_message(&fixture, "may be on node-2").await;
+    fixture.host.check_stall().await;
+    spawn_daemons(&fixture, "node-2 node-3 node-4");
+    fixture.check_recovery().await;
 }
 
 #[tokio::test]

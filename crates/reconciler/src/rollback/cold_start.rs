@@ -1,0 +1,100 @@
+//! After a cold start, a store that was rolled back together with its watermark looks like the current one.
+//!
+//! A later history has each write on `min_copies` nodes, and any of them reveals it when it reports. So a volume with a
+//! silent member is left alone until that member answers, or fewer than `min_copies` nodes are missing as witnesses. No
+//! timeout ends the wait, and the next leader continues it. Nothing else waits: a retired node has only stale members.
+
+use std::collections::BTreeSet;
+
+use voldrain_api::limits::MAX_REPLICA_COUNT;
+use voldrain_types::{NodeId, Role};
+
+use crate::FleetMeasurements;
+use crate::state::{ClusterState, Node, Volume};
+
+pub(super) fn begin_cold_start(cluster: &mut ClusterState) {
+    let nodes = cluster.nodes.values().map(|node| &node.record).filter(|record| !record.disks.is_lost());
+    let pending_nodes = &mut cluster.record.history.cold_start.get_or_insert_default().pending_nodes;
+    nodes.for_each(|record| _ = pending_nodes.entry(record.id).or_insert(record.run));
+}
+
+fn has_active_member(cluster: &ClusterState, node: &Node) -> bool {
+    let mut members =
+        cluster.iter_node_volumes(node).filter_map(|volume| volume.get_record().find_member(node.record.id));
+    members.any(|member| member.role != Role::Stale)
+}
+
+/// Counts the nodes that have reported as witnesses, and ends the wait once no further report can matter.
+pub fn advance_cold_start(cluster: &mut ClusterState, measurements: &FleetMeasurements) {
+    let Some(previous) = &cluster.record.history.cold_start else { return };
+    let (mut next, control_plane) = (previous.clone(), measurements.find_control_plane_nodes(cluster, &[]));
+    next.pending_nodes.retain(|id, run| {
+        let Some(node) = cluster.nodes.get(id) else { return false };
+        // A snapshot of a machine of the control plane includes the disk of its node.
+        let is_witness = node.record.run == *run || !control_plane.contains(id);
+        let is_pending = !node.has_reported() || !is_witness && has_active_member(cluster, node);
+        next.restarted_count += u32::from(!is_pending && !is_witness);
+        is_pending
+    });
+    let mut nodes = next.pending_nodes.keys().map(|id| &cluster.nodes[id]);
+    if nodes.clone().all(Node::has_reported) || !nodes.any(|node| has_active_member(cluster, node)) {
+        end_cold_start(cluster);
+    } else if next != *previous {
+        // With more pending nodes than replicas, every volume on one of them still waits.
+        let has_few_nodes = next.pending_nodes.len() < MAX_REPLICA_COUNT.into();
+        let ids =
+            previous.pending_nodes.keys().filter(|id| has_few_nodes || !next.pending_nodes.contains_key(id));
+        let ids = BTreeSet::from_iter(ids.copied());
+        cluster.record.history.cold_start = Some(next);
+        resume_nodes(cluster, ids);
+    }
+}
+
+/// Returns whether there was a wait.
+pub fn end_cold_start(cluster: &mut ClusterState) -> bool {
+    let Some(cold_start) = cluster.record.history.cold_start.take() else { return false };
+    resume_nodes(cluster, cold_start.pending_nodes.into_keys().collect());
+    true
+}
+
+fn resume_nodes(cluster: &mut ClusterState, mut ids: BTreeSet<NodeId>) {
+    ids.retain(|id| cluster.nodes.contains_key(id));
+    ids.into_iter().for_each(|id| cluster.mark_node_dirty(id));
+    cluster.writes.request_confirmation();
+}
+
+pub fn describe_missing_witnesses(cluster: &ClusterState) -> String {
+    let pending =
+        cluster.record.history.cold_start.iter().flat_map(|cold_start| cold_start.pending_nodes.keys());
+    let pending = BTreeSet::from_iter(pending);
+    let silent =
+        cluster.iter_nodes().filter(|node| pending.contains(&node.record.id) && !node.has_reported());
+    format!(
+        "the control plane has restarted, and if its store was rolled back, later writes may be on {}; start each, or \
+         run `voldrain recover store --assume-current` if the store was not rolled back",
+        cluster.abbreviate_node_names(silent.map(|node| node.record.id))
+    )
+}
+
+/// Returns why the leader leaves the volume as it is, once no further node is about to report.
+pub fn describe_cold_start_wait(cluster: &ClusterState, volume: &Volume) -> Option<String> {
+    let is_waiting = cluster.is_awaiting_witnesses(volume)
+        && !cluster.nodes.values().any(|node| is_joining(cluster, node));
+    is_waiting.then(|| describe_missing_witnesses(cluster))
+}
+
+fn is_joining(cluster: &ClusterState, node: &Node) -> bool {
+    let may_connect = !node.is_offline() && cluster.now < node.liveness_since + cluster.config.election_grace;
+    !node.has_reported()
+        && !node.is_unable_to_save()
+        && (may_connect || node.observed.connection.get_stream().is_some())
+}
+
+pub fn describe_cold_start(cluster: &ClusterState) -> Option<String> {
+    let pending = cluster.record.history.cold_start.as_ref()?.pending_nodes.keys();
+    let mut volumes =
+        pending.filter_map(|id| cluster.nodes.get(id)).flat_map(|node| cluster.iter_node_volumes(node));
+    let volume = volumes.find(|volume| cluster.is_awaiting_witnesses(volume))?;
+    let cause = describe_cold_start_wait(cluster, volume)?;
+    Some(format!("volumes such as {} do not fail over: {cause}", volume.get_record().name))
+}

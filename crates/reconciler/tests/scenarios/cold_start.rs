@@ -1,0 +1,190 @@
+//! A leader that has followed no other cannot tell a power loss from a store that was rolled back in place.
+
+use std::time::Duration;
+
+use voldrain_api::{self as api, ErrorKind, NodeState, Role};
+use voldrain_reconciler::{Command, FleetMeasurements};
+
+use crate::model::{Model, ModelNode};
+use crate::operator::*;
+use crate::saved_records::{Store, kill_nodes, restart_nodes};
+use crate::store_rollback::{has_warning, wait_for_recovery};
+
+/// Exceeds every timeout of the leader, except `rebuild_after`.
+const LONG_TIME: Duration = Duration::from_secs(120);
+const REMEDY: &str = "`voldrain recover store --assume-current`";
+
+impl Model {
+    /// Starts a new process as the leader, on the machine of `control_plane_nodes`.
+    fn start_cold_controller(&mut self, control_plane_nodes: &[usize]) {
+        self.config.is_cold_start = true;
+        self.restart_controller();
+        self.config.is_cold_start = false;
+        let control_plane_hosts = get_names(control_plane_nodes);
+        self.core.set_measurements(FleetMeasurements { control_plane_hosts, ..Default::default() });
+    }
+
+    /// Cuts the power of all machines, and starts the controller on `store` with `started_nodes`.
+    fn restart_on_store(&mut self, store: Store, control_plane_nodes: &[usize], started_nodes: &[usize]) {
+        kill_nodes(self, 0..self.nodes.len());
+        self.store = store;
+        self.start_cold_controller(control_plane_nodes);
+        started_nodes.iter().for_each(|index| self.start_node(*index));
+        self.run_for(LONG_TIME);
+    }
+
+    #[track_caller]
+    fn assert_volume_waits(&self, epoch: u64, node_names: &str) {
+        let volume = self.get_volume();
+        assert_eq!(
+            (volume.ready, volume.epoch),
+            (false, epoch),
+            "the volume continues from an outdated record"
+        );
+        let message = volume.message.unwrap();
+        assert!(message.contains(&format!("on {node_names};")) && message.contains(REMEDY), "{message}");
+        assert!(has_warning(self, REMEDY));
+    }
+
+    /// Lets the volume continue on node 2 and a delta. Returns the store from before that, and the volume's epoch in it.
+    fn continue_without_two_members(&mut self) -> (Store, u64) {
+        let earlier = (self.store.clone(), self.get_volume().epoch);
+        kill_nodes(self, 0..2);
+        self.wait_until("a delta is required", |model| model.find_node_with_role(Role::Delta).is_some());
+        self.run_for(Duration::from_secs(1));
+        earlier
+    }
+}
+
+fn create_cluster(node_count: usize) -> Model {
+    let mut model = Model::new(node_count, node_count);
+    model.create_volume(&[2, 0, 1]);
+    model
+}
+
+fn build_replacement(index: usize) -> Command {
+    Command::ReplaceNode { node: get_name(index), request: Default::default() }
+}
+
+#[test]
+fn members_that_missed_a_lost_history_do_not_continue_under_any_later_leader() {
+    let mut model = create_cluster(4);
+    let (backup, epoch) = model.continue_without_two_members();
+    model.restart_on_store(backup, &[], &[0, 1]);
+    model.assert_volume_waits(epoch, "node-2, node-3");
+    model.restart_controller();
+    model.run_for(LONG_TIME);
+    model.assert_volume_waits(epoch, "node-2, node-3");
+    model.start_node(3);
+    model.wait_until("the delta reveals the rollback", |model| {
+        model.core.get_summary().store_rollback.is_some()
+    });
+    model.start_node(2);
+    wait_for_recovery(&mut model);
+    assert!(model.events.iter().all(|event| event.kind != "replica-diverged"));
+}
+
+#[test]
+fn node_that_is_given_up_is_no_witness() {
+    let mut model = create_cluster(4);
+    let (backup, epoch) = model.continue_without_two_members();
+    model.restart_on_store(backup, &[], &[0, 1]);
+    assert_eq!(model.execute(build_replacement(2)).unwrap_err().kind, ErrorKind::Unsafe);
+    model.execute(build_replacement(3)).unwrap();
+    model.execute(Command::RemoveNode { node: get_name(3), force: false }).unwrap();
+    model.run_for(LONG_TIME);
+    model.assert_volume_waits(epoch, "node-2");
+    assert_eq!(model.execute(build_replacement(2)).unwrap_err().kind, ErrorKind::Unsafe);
+}
+
+#[test]
+fn node_that_was_rolled_back_with_the_machine_of_the_controller_is_no_witness() {
+    for (rolled_back_node, absent_node) in [(2, 3), (3, 2)] {
+        let mut model = create_cluster(4);
+        let inventory = model.nodes[rolled_back_node].inventory.clone();
+        let (backup, epoch) = model.continue_without_two_members();
+        model.roll_back_inventory(rolled_back_node, inventory);
+        model.restart_on_store(backup, &[rolled_back_node], &[0, 1, rolled_back_node]);
+        model.assert_volume_waits(epoch, &get_name(absent_node));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the volume continues from an outdated record")]
+fn node_that_was_rolled_back_on_another_machine_is_no_witness() {
+    let mut model = create_cluster(4);
+    let inventory = model.nodes[3].inventory.clone();
+    let (backup, epoch) = model.continue_without_two_members();
+    model.roll_back_inventory(3, inventory);
+    model.restart_on_store(backup, &[], &[0, 1, 3]);
+    model.assert_volume_waits(epoch, "node-2");
+}
+
+#[test]
+#[should_panic(expected = "the volume continues from an outdated record")]
+fn node_that_joined_in_the_lost_history_is_missed_as_a_witness() {
+    let mut model = create_cluster(3);
+    let backup = model.store.clone();
+    kill_nodes(&mut model, 0..2);
+    model.nodes.push(ModelNode::default());
+    model.nodes[3].name = get_name(3);
+    model.start_node(3);
+    let (_, epoch) = model.continue_without_two_members();
+    model.restart_on_store(backup, &[], &[0, 1]);
+    model.assert_volume_waits(epoch, "node-2");
+}
+
+#[test]
+fn volume_resumes_after_a_power_loss_with_all_its_members_or_with_all_nodes_but_one() {
+    for (node_count, started_nodes) in [(30, [0, 1, 2].as_slice()), (6, &[0, 1, 3, 4, 5]), (3, &[0, 2])] {
+        let mut model = create_cluster(node_count);
+        model.restart_on_store(model.store.clone(), &[], started_nodes);
+        assert!(model.get_volume().ready && !has_warning(&model, REMEDY));
+    }
+}
+
+#[test]
+fn wait_after_a_power_loss_ends_with_a_further_witness_or_on_the_word_of_an_operator() {
+    for has_witness in [true, false] {
+        let mut model = create_cluster(4);
+        let epoch = model.get_volume().epoch;
+        model.restart_on_store(model.store.clone(), &[], &[0, 1]);
+        model.assert_volume_waits(epoch, "node-2, node-3");
+        if has_witness {
+            model.start_node(3);
+        } else {
+            let request = api::RecoverStoreRequest { assume_current: true, ..Default::default() };
+            model.execute(Command::RecoverStore(request)).unwrap();
+        }
+        model.wait_until("the volume serves", |model| model.get_volume().ready);
+    }
+}
+
+#[test]
+fn only_dead_node_is_replaced_without_consent_beside_a_node_of_the_control_plane() {
+    let mut model = create_cluster(4);
+    model.restart_on_store(model.store.clone(), &[0], &[0, 1, 3]);
+    model.execute(build_replacement(2)).unwrap();
+    model.wait_until_healthy();
+}
+
+#[test]
+fn restart_of_the_controller_in_a_wave_beside_a_dead_node_delays_nothing() {
+    let mut model = Model::new(9, 9);
+    model.create_fleet(60);
+    model.kill_node(8);
+    model.run_for(Duration::from_secs(10));
+    model.drain(&[0, 1], "patch", true);
+    model.wait_for_state(&[0, 1], NodeState::Retired);
+    kill_nodes(&mut model, 0..2);
+    model.start_cold_controller(&[0]);
+    restart_nodes(&mut model, [0]);
+    model.uncordon(&[0], "patch");
+    let condition = api::Condition::NodesInSync { nodes: get_names(&[0]) };
+    model.wait_until("node 0 catches up", |model| model.core.check_condition(&condition).unwrap().satisfied);
+    assert_eq!((model.count_unavailable(), has_warning(&model, REMEDY)), (0, false));
+    model.drain(&[2], "patch", true);
+    model.wait_for_state(&[2], NodeState::Retired);
+    model.kill_node(3);
+    model.wait_until("its targets fail over", |model| model.get_counters().failover_count > 0);
+}
