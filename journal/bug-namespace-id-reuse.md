@@ -16,4 +16,5 @@ rounded down to a multiple of 1,024. A recovery continues 16,384 above every NSI
 **Cost.** Linux steps through unused NSIDs when it scans, so a scan takes longer after many attachments or recoveries. That was not
 measured. `delete host` resets the counter.
 
-**Test.** `no_nsid_is_reused_however_many_restores_follow` and `nsids_do_not_wrap` in the reconciler's scenarios.
+**Test.** `no_nsid_is_reused_however_many_restores_follow` and `nsids_do_not_wrap` in the reconciler's scenarios. The clients'
+script needs a Linux guest, and was not run again.

@@ -152,7 +152,9 @@ fn adopt_node(cluster: &mut ClusterState, mut reported: NodeRecord) -> Option<No
         cluster.record.last_node.0 = last.max(min) / MAX_CONTROLLER_ID * MAX_CONTROLLER_ID
             + (last % MAX_CONTROLLER_ID).max(min % MAX_CONTROLLER_ID);
         cluster.insert_node(reported);
-        cluster.observe_node(id).is_retirement_deferred = recovery.has_unheard_nodes;
+        let observed = cluster.observe_node(id);
+        observed.is_retirement_deferred = recovery.has_unheard_nodes;
+        observed.is_drain_deferred = recovery.has_unheard_nodes;
     }
     None
 }

@@ -316,9 +316,11 @@ fn end_recovery(cluster: &mut ClusterState) {
 
 /// Defers every retirement if the leader `is_listening` or a node is unheard, and otherwise none.
 fn defer_retirements(cluster: &mut ClusterState, is_listening: bool) {
-    let is_deferred = is_listening || cluster.record.history.has_unheard_nodes();
+    let has_unheard_nodes = cluster.record.history.has_unheard_nodes();
     for id in cluster.index.node_ids.clone() {
-        cluster.observe_node(id).is_retirement_deferred = is_deferred;
+        let observed = cluster.observe_node(id);
+        observed.is_retirement_deferred = is_listening || has_unheard_nodes;
+        observed.is_drain_deferred = has_unheard_nodes;
         cluster.work.changed_nodes.insert(id);
     }
 }
