@@ -9,6 +9,7 @@ undid it.
 
 **Fix.** It fails unless two nodes have, or the only node that is not declared lost.
 
-**Cost.** With one node in contact, such commands exit with 1. Their changes stand, so a repair remains possible.
+**Cost.** With one node in contact, such commands exit with 1. Their changes stand, so a repair remains possible. That includes a cluster
+of two nodes while one is down. The renewal of a runner's claim is exempt.
 
 **Test.** `command_that_only_one_node_has_saved_is_not_confirmed` in the reconciler's scenarios.

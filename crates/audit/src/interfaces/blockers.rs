@@ -49,7 +49,9 @@ pub async fn check_placement_blockers(cluster: &mut LocalCluster) -> Result<()> 
 }
 
 pub async fn check_catch_up_blockers(cluster: &mut LocalCluster) -> Result<()> {
-    cluster.start("--nodes 2").await?;
+    cluster.start("--nodes 3").await?;
+    // It takes no replica, and is the second node that saves each label.
+    cluster.run("voldrain cordon node-2 --label empty").await?;
     cluster.create_volumes(1, json!({"replica_nodes": ["node-0"]})).await?;
     let drain_to_frozen_node = async |reason| {
         cluster

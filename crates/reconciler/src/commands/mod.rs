@@ -124,6 +124,13 @@ impl Command {
                 .ok()
                 .is_none_or(|id| cluster.hosts[&id].namespaces.is_empty());
         }
+        // A claim expires by itself, and its runner must keep it while one of two nodes restarts.
+        if let Self::UpdateRollout { action, .. } = self {
+            return !matches!(
+                action,
+                api::RolloutAction::RenewClaim { .. } | api::RolloutAction::ReleaseClaim { .. }
+            );
+        }
         matches!(
             self,
             Self::DeleteVolume { .. }
@@ -134,7 +141,6 @@ impl Command {
                 | Self::Drain(_)
                 | Self::Evacuate(_)
                 | Self::StartRollout(_)
-                | Self::UpdateRollout { .. }
         )
     }
 }

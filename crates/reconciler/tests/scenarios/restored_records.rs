@@ -491,3 +491,24 @@ fn late_node_reveals_a_rollback_after_any_number_of_elections() {
         assert_eq!(cluster.history.skipped_ranges.len(), 32);
     }
 }
+
+#[test]
+fn runner_keeps_its_claim_while_one_of_two_nodes_is_down() {
+    let mut model = Model::new(2, 2);
+    let request = api::RolloutRequest {
+        label: "patch".into(),
+        wave_size: 1,
+        runner: Some(api::ClaimRequest {
+            id: "runner".into(),
+            description: "runner".into(),
+            timeout_ms: 60_000,
+            window_ms: None,
+        }),
+        ..Default::default()
+    };
+    model.execute(Command::StartRollout(request)).unwrap();
+    model.kill_node(0);
+    model.run_for(Duration::from_secs(2));
+    let action = api::RolloutAction::RenewClaim { runner: "runner".into() };
+    model.execute(Command::UpdateRollout { label: "patch".into(), action }).unwrap();
+}
