@@ -9,3 +9,8 @@
 **Not built.** A `verify` that rewrites these checksums once the replicas agree would end the exposure for later faults.
 
 **Test.** `misplaced_block_with_its_own_checksum_is_corrupt_if_release_0_2_0_wrote_the_original`, which is expected to fail.
+
+**The argument does not hold.** Another model checked it, and showed the bug on the real programs with a fault after the upgrade
+(`recheck2/k9-fault-after-upgrade-returns-wrong-block`). It covers only a single replica that was wrong before its first XXH3.
+A fix remains to be built: store the XXH3 of a block that matches only the CRC, best after `verify` has found the replicas equal,
+and until then compare such a block with another replica before returning it.
