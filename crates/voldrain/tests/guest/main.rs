@@ -7,6 +7,7 @@ mod fixture;
 mod ghost_writes;
 mod guest;
 mod kernel_target;
+mod known_issues;
 mod maintenance;
 mod outdated_nodes;
 mod overload;

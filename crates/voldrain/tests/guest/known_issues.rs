@@ -1,0 +1,29 @@
+//! Each test asserts the right behaviour, and is expected to fail. See journal/bug-linux-host-limits.md.
+
+use crate::fixture::{Fixture, describe_volume};
+use crate::guest::{HOST_NQN, Kernel};
+
+#[test]
+#[ignore = "boots a QEMU guest"]
+#[should_panic(expected = "the detached volume's device remains")]
+fn linux_6_12_detach_removes_the_device_while_a_node_is_down() {
+    let mut fixture = Fixture::start(Kernel::Linux6_12, 3, &[describe_volume("volume", "4MiB")]);
+    fixture.start_agent("--removal-delay 1h");
+    fixture
+        .run(&format!("voldrain cluster stop --dir $DIR node-2; voldrain detach volume --host {HOST_NQN}"));
+    let path_count = fixture.guest.run(
+        "has_lost_paths() { [ $(get_path_count) -le 1 ]; }; wait_until has_lost_paths; sleep 5; get_path_count",
+    );
+    assert_eq!(path_count, "0", "the detached volume's device remains");
+}
+
+#[test]
+#[ignore = "boots a QEMU guest"]
+#[should_panic(expected = "the first secret has deleted the device")]
+fn linux_6_12_first_secret_on_the_cluster_keeps_the_device() {
+    let mut fixture = Fixture::start(Kernel::Linux6_12, 3, &[describe_volume("volume", "4MiB")]);
+    fixture.connect_all("");
+    fixture.run(&format!("voldrain host-secret set --host {HOST_NQN} --file $DIR/host.secret --generate"));
+    let path_count = fixture.guest.run("wait_until has_logged 3 'no key'; sleep 5; get_path_count");
+    assert_ne!(path_count, "0", "the first secret has deleted the device");
+}
