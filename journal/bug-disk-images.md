@@ -13,3 +13,13 @@
 **Cost.** After a power loss, one absent node stops its volumes until it returns or `replace node` is run. So does a member that no other reaches. A busy single-replica volume costs one store write in 5 s, and all of them at most 100 a second.
 
 **Tests.** `crates/sim/tests/sim/images.rs`, where two are expected to fail. The tests of a power loss that expected two replicas to serve now assert the wait, and all data after the third has returned.
+
+**What the fix broke.** A model that rechecked it found these:
+
+| Script | Change |
+|---|---|
+| `recheck1-ephemeral-node-blocks-power-loss-recovery` | The volume waited for a disk that was accepted only once the volume served. It is now accepted beside `min_copies` proven copies too |
+| `recheck1-two-absent-nodes-hide-lossless-remedy` | The message names `replace node` for each absent member |
+| `recheck1-accepted-additional-disk-does-not-serve` | `replace disk` clears the position too |
+| `recheck1-latest-disk-refused-after-image` | Only the advice: the latest disk still needs `--accept-data-loss` once an image has started |
+| `recheck1-single-replica-blocks-advised-replace-node` | Only the advice: a node cannot be declared lost for some of its volumes |

@@ -9,3 +9,5 @@
 **Cost.** The command reads every replica once, or twice after a repair. A corrupt block beside an absent replica makes it wait.
 
 **Tests.** `lowering_to_one_replica_first_repairs_the_replica_that_remains` and `block_that_is_corrupt_everywhere_does_not_prevent_lowering_to_one_replica` in the simulator.
+
+**What the fix broke.** A volume without `min_copies` never served, and so was never compared (`recheck1-lowering-to-one-replica-deadlocks`). It now gets the lower `min_copies` first. The test is `lowering_to_one_replica_resumes_a_volume_that_lacks_min_copies`.

@@ -34,12 +34,12 @@ pub fn record_min_position(cluster: &mut ClusterState, id: VolumeId) {
     cluster.update_volume(id, Priority::Planned, |record| record.min_position = position);
 }
 
-/// Lets the volumes whose target is in the data directory of `node` continue from a disk that an operator has accepted.
-pub fn forget_min_positions(cluster: &mut ClusterState, node: NodeId) {
+/// Lets the volumes whose target is on `disk` of `node` continue from the copy of it that an operator has accepted.
+pub fn forget_min_positions(cluster: &mut ClusterState, node: NodeId, disk: DiskKey) {
     for id in Vec::from_iter(cluster.nodes[&node].index.volumes.iter().copied()) {
         let volume = &cluster.volumes[&id];
         let member = volume.get_target_member();
-        if (member.node, member.disk) != (node, DiskKey::DataDirectory) {
+        if (member.node, member.disk) != (node, disk) {
             continue;
         }
         if volume.get_record().min_position != Position::default() {

@@ -117,7 +117,7 @@ impl CopyScheduler {
         let Some(volume) = volume else {
             return self.requested_tags.retain(|(requested, _)| *requested != tag);
         };
-        let is_urgent = volume.catch_up.has_repairs()
+        let is_urgent = volume.catch_up.is_repair(tag)
             || reply.as_ref().is_none_or(|reply| reply.result.extents.is_empty());
         let copy = ReceivedCopy { volume: volume.record.id, tag, reply, is_urgent };
         match is_urgent {
@@ -238,6 +238,7 @@ impl CopyScheduler {
             let disk = context.store.get_disk(volume.replica.id);
             // A host read may wait for a repair, which needs no space to be read.
             let can_repair = volume.catch_up.has_repairs()
+                && volume.replica.get_state(context).is_some_and(|state| state.gaps.is_empty())
                 && !context.disk_monitors.is_hung(disk)
                 && self.requested_tags.iter().filter(|(_, other)| *other == disk).count()
                     < 2 * limits.request_count;

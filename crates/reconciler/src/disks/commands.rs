@@ -139,7 +139,8 @@ impl DiskAdmission {
             {
                 if !accepts_data_loss {
                     let cause = format!(
-                        "the disk there {mismatch}; erase it, or pass --accept-data-loss to serve from it"
+                        "the disk there {mismatch}; pass --accept-data-loss to serve from it, which loses nothing if it \
+                         is the later copy, or else erase it"
                     );
                     return refuse(ErrorKind::Unsafe, &cause);
                 }
@@ -149,6 +150,7 @@ impl DiskAdmission {
         if claim.id != disk.identity.id {
             self.give_up_disk(cluster, actor, id, disk, accepts_data_loss)?;
         }
+        crate::min_positions::forget_min_positions(cluster, id, DiskKey::Additional(claim.id));
         cluster.update_node(id, |record| {
             record_disk(&mut record.disks, path, &claim);
             record.has_unverified_disk |= claim.origin != DiskOrigin::Empty;

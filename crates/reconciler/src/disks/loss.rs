@@ -1,7 +1,7 @@
 //! Whether giving up a disk may lose an acknowledged write. Only `accept_data_loss` overrides the answer.
 
 use voldrain_api::{ApiError, ErrorKind, VolumeHealth};
-use voldrain_types::{DiskKey, Member, NodeId};
+use voldrain_types::{DiskKey, Member, NodeId, TargetPhase};
 
 use crate::rollback::cold_start::describe_missing_witnesses;
 use crate::state::{ClusterState, Volume};
@@ -95,6 +95,11 @@ impl DiskLoss {
         ))
     }
 
+    /// Whether the loss needs `accept_data_loss`, although `volume` has its writes elsewhere.
+    pub fn risks_only_other_volumes(self, cluster: &ClusterState, volume: &Volume) -> bool {
+        self.find_volume_risk(cluster, volume).is_none() && self.find_risk(cluster).is_some()
+    }
+
     /// For a command that takes `--accept-data-loss`.
     pub fn check_other_copies(self, cluster: &ClusterState) -> Result<(), ApiError> {
         let Some(risk) = self.find_risk(cluster) else { return Ok(()) };
@@ -103,7 +108,8 @@ impl DiskLoss {
         Err(ApiError::new(ErrorKind::Unsafe, format!("{risk}; {remedy}")))
     }
 
-    /// Whether the leader may accept the loss by itself, because each volume serves with `min_copies` elsewhere.
+    /// Whether the leader may accept the loss by itself, because each volume serves with `min_copies` elsewhere, or has
+    /// that many proven copies and waits to compare them with this disk.
     pub fn is_harmless(self, cluster: &ClusterState) -> bool {
         let serves_elsewhere = |volume: &Volume| {
             let record = volume.get_record();
@@ -116,6 +122,17 @@ impl DiskLoss {
                 && record.iter_required_members().filter(is_ready_elsewhere).count()
                     >= usize::from(record.min_copies)
         };
-        self.iter_volumes(cluster).all(serves_elsewhere) && self.find_risk(cluster).is_none()
+        let awaits_comparison = |volume: &Volume| {
+            let is_kept = |member: &Member| {
+                member.node != self.node
+                    && member.role.is_required()
+                    && cluster.nodes[&member.node].is_reachable()
+            };
+            cluster.is_target_running(volume)
+                && volume.get_epoch_status().is_some_and(|status| status.phase == TargetPhase::Unverified)
+                && cluster.count_proven_copies(volume, is_kept) >= volume.get_record().min_copies.into()
+        };
+        self.iter_volumes(cluster).all(|volume| serves_elsewhere(volume) || awaits_comparison(volume))
+            && self.find_risk(cluster).is_none()
     }
 }

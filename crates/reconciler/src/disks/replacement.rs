@@ -125,7 +125,7 @@ pub fn supersede_disks(
 ) {
     cluster.record_abandoned_inventory(id);
     cluster.forget_run(id);
-    crate::min_positions::forget_min_positions(cluster, id);
+    crate::min_positions::forget_min_positions(cluster, id, DiskKey::DataDirectory);
     cluster.set_liveness(id, Liveness::Offline);
     let counter_floor = cluster.record.history.get_counter_floor();
     cluster.update_node(id, |record| {

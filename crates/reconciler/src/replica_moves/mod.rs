@@ -151,9 +151,17 @@ fn apply_pending_redundancy(cluster: &mut ClusterState, id: VolumeId) {
         cluster.observe_volume(id).is_verified_for_one_replica = false;
     }
     let volume = &cluster.volumes[&id];
-    let Some(pending) = volume.stored.pending_redundancy.filter(|_| !volume.awaits_verification()) else {
-        return;
-    };
+    let Some(mut pending) = volume.stored.pending_redundancy else { return };
+    let awaits_verification = volume.awaits_verification();
+    if awaits_verification {
+        // Only a volume that serves is compared, and this one may need the lower `min_copies` for that.
+        if volume.health != voldrain_api::VolumeHealth::Unavailable
+            || pending.min_copies == volume.get_record().min_copies
+        {
+            return;
+        }
+        pending.replica_count = volume.get_record().replica_count;
+    }
     let is_in_sync =
         |member: &&Member| member.role == Role::InSync && is_member_usable(cluster, volume, member);
     let in_sync_count = volume.get_record().members.iter().filter(is_in_sync).count();
@@ -178,7 +186,9 @@ fn apply_pending_redundancy(cluster: &mut ClusterState, id: VolumeId) {
             // No member is dropped before the target has reported the new `min_copies`.
             record.membership_version = record.membership_version.next();
         });
-        cluster.update_volume_intent(id, Priority::Command, |stored| stored.pending_redundancy = None);
+        if !awaits_verification {
+            cluster.update_volume_intent(id, Priority::Command, |stored| stored.pending_redundancy = None);
+        }
     }
 }
 

@@ -233,7 +233,8 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
         {
             format!(
                 "the replica on {target} lacks acknowledged writes, so its disk is an earlier copy; start the node on \
-                 its latest disk, or {}",
+                 its latest disk and accept that with `voldrain replace node` or `replace disk`, whose \
+                 --accept-data-loss then loses nothing; otherwise {}",
                 describe_last_resort(cluster, volume)
             )
         }

@@ -5,6 +5,7 @@ use voldrain_types::{Member, MemberHealth, NodeId, Role, TargetPhase};
 
 use crate::certificates::describe_expired_nodes;
 use crate::disks::DiskAdmission;
+use crate::disks::loss::DiskLoss;
 use crate::rollback::confirmation::{is_disk_known, iter_missing_members};
 use crate::rollback::{RollbackRecovery, describe_unknown_disks};
 use crate::state::{ClusterState, Volume, get_disk_name};
@@ -97,27 +98,36 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
         false => remedies.extend(required.iter().map(|member| describe_return(vec![member]))),
     }
 
-    // With every other required member intact, the absent one may be the one faulty disk.
+    // With every other required member intact, the absent ones may be the faulty disks.
     let is_running = |member: &Member| cluster.nodes[&member.node].is_reachable();
-    let declaration = match required[..] {
-        [member]
-            if (!is_running(member) || is_disk_closed(member) || !volume.has_storage_failed(member))
-                && !intact.is_empty()
-                && intact.len() + 1 == record.iter_required_members().count()
-                && !has_trusted_member =>
-        {
-            let node = cluster.get_node_name(member.node);
-            let command = match is_disk_closed(member) {
-                true => {
-                    format!("delete disk {node}:{}", get_disk_name(&cluster.nodes[&member.node], member.disk))
-                }
-                false => format!("replace node {node}"),
-            };
-            let stop = if is_running(member) && !is_disk_closed(member) { "stop it and " } else { "" };
-            Some(format!("if the disk of {node} is lost, {stop}run `voldrain {command}`"))
-        }
-        _ => None,
+    let is_declarable = |member: &&Member| {
+        member.role.is_required()
+            && (!is_running(member) || is_disk_closed(member) || !volume.has_storage_failed(member))
     };
+    let describe_declaration = |member: &&Member| {
+        let node = cluster.get_node_name(member.node);
+        let (command, loss) = match is_disk_closed(member) {
+            true => (
+                format!("delete disk {node}:{}", get_disk_name(&cluster.nodes[&member.node], member.disk)),
+                DiskLoss::of_disk(member.node, member.disk),
+            ),
+            false => (format!("replace node {node}"), DiskLoss::of_node(member.node)),
+        };
+        let stop = if is_running(member) && !is_disk_closed(member) { "stop it and " } else { "" };
+        let caveat = match loss.risks_only_other_volumes(cluster, volume) {
+            true => " (it refuses without --accept-data-loss, for the other volumes that it names)",
+            false => "",
+        };
+        format!("if the disk of {node} is lost, {stop}run `voldrain {command}`{caveat}")
+    };
+    let lost_count = record.iter_required_members().filter(|member| cluster.is_disk_lost(member)).count();
+    let may_declare = !required.is_empty()
+        && required.iter().all(is_declarable)
+        && intact.iter().any(|member| member.is_full() || required.len() + lost_count == 1)
+        && intact.len() + required.len() + lost_count == record.iter_required_members().count()
+        && !has_trusted_member;
+    let declaration =
+        may_declare.then(|| Vec::from_iter(required.iter().map(describe_declaration)).join(", and "));
     // A delta has every recent write, and the stale members have those before its start.
     let needs_older_writes = !intact.iter().any(|member| member.is_full())
         && (volume.is_restoring() || intact.iter().any(|member| member.role == Role::Delta));

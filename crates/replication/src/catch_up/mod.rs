@@ -94,6 +94,12 @@ impl CatchUp {
         !self.repairs.is_empty()
     }
 
+    /// Whether the copy `tag` is a repair, for which a host read may wait.
+    pub fn is_repair(&self, tag: u64) -> bool {
+        let is_repair = |task| matches!(task, Task::Repair { .. } | Task::RepairWrite { .. });
+        self.copies.iter().any(|copy| copy.tag == tag && is_repair(copy.task))
+    }
+
     pub fn get_copy_count(&self) -> usize {
         self.copies.len()
     }
@@ -226,6 +232,10 @@ impl CatchUp {
                 self.backfill_ranges.push_back(block..block + 1);
             }
             (Task::Backfill { .. }, None) => {}
+            (Task::Repair { .. }, Some(block)) => {
+                advance_first_range(&mut self.repairs, block + 1);
+                self.request_repair(block..block + 1);
+            }
             (Task::FillGap { .. } | Task::Repair { .. } | Task::RepairWrite { .. }, _) => {
                 self.first_gap_block = corrupt_block.map_or(0, |block| block + 1);
             }

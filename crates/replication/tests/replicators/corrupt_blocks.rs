@@ -164,3 +164,43 @@ fn unaligned_write_replaces_a_corrupt_block_that_it_covers() {
     expected[512..][..2 * BLOCK_SIZE].fill(8);
     assert_eq!(cluster.run_request(build_read(0..3)), Some(Ok(expected.into())));
 }
+
+#[test]
+fn repair_that_waits_for_an_absent_member_does_not_delay_other_repairs() {
+    let mut cluster = Cluster::start();
+    cluster.store_blocks(0..8);
+    cluster.set_role(2, Role::Stale);
+    // Node 2 refuses every scan, as if it were absent.
+    (0..2).for_each(|source| cluster.replicators[2].handle_connection_closed(ConnectionId(source)));
+    [(0, 0), (1, 0), (0, 5)].into_iter().for_each(|(node, block)| cluster.corrupt_block(node, block));
+    cluster.submit_request(0, 1, 0, READ);
+    cluster.run_for(10 * MILLISECOND);
+    assert_eq!(cluster.run_request(build_read(5..6)), Some(Ok(build_data(5..6))));
+}
+
+#[test]
+fn queued_repair_does_not_lift_the_limits_of_a_catch_up() {
+    let mut cluster = Cluster::start();
+    cluster.store_blocks(0..1);
+    cluster.set_role(2, Role::Stale);
+    cluster.store_blocks(1..64 * BLOCKS_PER_REQUEST);
+    cluster.corrupt_block(2, 0);
+    let scan = ScanRequest {
+        blocks: 0..1,
+        mode: ScanMode::Contents,
+        known_committed: Position::default(),
+        max_bytes: 4096,
+        prefers_hashes: false,
+        is_deferrable: false,
+        accepts_holes: false,
+    };
+    // This queues a repair and drops its request, so the catch-up starts when that times out after 9 s.
+    let address = Address { replica: ReplicaId(2), ..build_address(1) };
+    exchange_request(&mut cluster, 0, 2, Request::Scan { address, tag: 1, scan });
+    cluster.set_role(2, Role::Syncing);
+    cluster.run_for(8500 * MILLISECOND);
+    cluster.stalled_index = Some(2);
+    cluster.run_for(2000 * MILLISECOND);
+    let copied_bytes = cluster.replicators[2].get_statistics().catch_up_bytes;
+    assert!((1..32 << 20).contains(&copied_bytes), "{copied_bytes} bytes wait for the disk");
+}

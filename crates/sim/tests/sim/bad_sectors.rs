@@ -213,3 +213,13 @@ fn volume_whose_only_disk_hangs_is_unavailable() {
         Ok(())
     });
 }
+
+#[test]
+fn lowering_to_one_replica_resumes_a_volume_that_lacks_min_copies() {
+    check_three_nodes(&[0, 1], |world| {
+        (1..3).for_each(|node| world.kill_node(node));
+        world.run_for(seconds(10))?;
+        world.set_replica_count(1)?;
+        write_block(world, 0)
+    });
+}

@@ -102,3 +102,36 @@ fn image_of_a_single_replica_from_its_last_second_is_not_served() {
     world.roll_back_disk(0);
     world.check_recovery().unwrap();
 }
+
+#[test]
+fn two_members_that_stay_away_after_a_power_loss_are_both_named_for_a_declaration() {
+    check_script(|world| {
+        restore_images(world, &[])?;
+        (1..3).for_each(|node| world.lose_disk(node));
+        world.start_node(0);
+        for node in 1..3 {
+            let remedy = format!("`voldrain replace node node-{node}`");
+            world.wait_for_volume(|volume| {
+                volume.message.as_ref().is_some_and(|message| message.contains(&remedy))
+            })?;
+            world.declare_disk_lost(node)?;
+        }
+        read_blocks(world)?;
+        (1..3).for_each(|node| world.start_with_empty_disk(node));
+        Ok(())
+    });
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "a command does not succeed")]
+fn single_replica_on_an_absent_node_does_not_stop_its_replicated_volumes() {
+    let result = run_script(create_settings(0), |world| {
+        world.create_volumes(&[create_shape(&[0, 1, 2]), create_shape(&[2])])?;
+        restore_images(world, &[])?;
+        (0..2).for_each(|node| world.start_node(node));
+        world.declare_disk_lost(2)?;
+        read_blocks(world)
+    });
+    result.unwrap();
+}

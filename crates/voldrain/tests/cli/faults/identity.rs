@@ -319,6 +319,16 @@ async fn ephemeral_disk_is_accepted_only_while_its_volumes_serve_elsewhere() {
 }
 
 #[tokio::test]
+async fn empty_ephemeral_disk_is_accepted_after_a_power_loss_of_all_members() {
+    let fixture = Fixture::new("--nodes 3 --node-setting ephemeral_disk=true").await;
+    fixture.control("kill", "node-0 node-1 node-2").await;
+    fixture.erase_disk("node-2");
+    fixture.control("start", "node-0 node-1 node-2").await;
+    fixture.host.check_contents().await;
+    fixture.check_recovery().await;
+}
+
+#[tokio::test]
 async fn node_whose_disk_was_declared_lost_stops_serving_when_it_returns() {
     let mut fixture = Fixture::new("--nodes 4").await;
     fixture.control("freeze", "node-0").await;
