@@ -10,6 +10,7 @@ use voldrain_api::limits::MAX_REPLICA_COUNT;
 use voldrain_types::{NodeId, Role};
 
 use crate::FleetMeasurements;
+use crate::certificates::describe_expired_nodes;
 use crate::state::{ClusterState, Node, Volume};
 
 pub(super) fn begin_cold_start(cluster: &mut ClusterState) {
@@ -63,23 +64,31 @@ fn resume_nodes(cluster: &mut ClusterState, mut ids: BTreeSet<NodeId>) {
     cluster.writes.request_confirmation();
 }
 
+fn iter_silent_nodes(cluster: &ClusterState) -> impl Iterator<Item = NodeId> {
+    let cold_start = cluster.record.history.cold_start.as_ref();
+    let is_pending =
+        move |id| cold_start.is_some_and(|cold_start| cold_start.pending_nodes.contains_key(&id));
+    let silent = cluster.iter_nodes().filter(|node| !node.has_reported());
+    silent.map(|node| node.record.id).filter(move |id| is_pending(*id))
+}
+
 pub fn describe_missing_witnesses(cluster: &ClusterState) -> String {
-    let pending =
-        cluster.record.history.cold_start.iter().flat_map(|cold_start| cold_start.pending_nodes.keys());
-    let pending = BTreeSet::from_iter(pending);
-    let silent =
-        cluster.iter_nodes().filter(|node| pending.contains(&node.record.id) && !node.has_reported());
+    if let Some(description) = describe_expired_nodes(cluster) {
+        return description;
+    }
     format!(
         "the control plane has restarted, and if its store was rolled back, later writes may be on {}; start each, or \
          run `voldrain recover store --assume-current` if the store was not rolled back",
-        cluster.abbreviate_node_names(silent.map(|node| node.record.id))
+        cluster.abbreviate_node_names(iter_silent_nodes(cluster))
     )
 }
 
 /// Returns why the leader leaves the volume as it is, once no further node is about to report.
 pub fn describe_cold_start_wait(cluster: &ClusterState, volume: &Volume) -> Option<String> {
+    // A report counts only from the next periodic check.
     let is_waiting = cluster.is_awaiting_witnesses(volume)
-        && !cluster.nodes.values().any(|node| is_joining(cluster, node));
+        && !cluster.nodes.values().any(|node| is_joining(cluster, node))
+        && iter_silent_nodes(cluster).next().is_some();
     is_waiting.then(|| describe_missing_witnesses(cluster))
 }
 
