@@ -26,4 +26,6 @@ That is the worst case, but no artificial one: clones of one image run the same 
 | Compare TCP timestamps or source ports | Linux randomizes them for each destination, and NAT or a proxy rewrites them |
 | Require an identifier for each boot, declared by the agent on each association | Exact, except for clones of a running machine's memory, but ends the support of plain hosts. With the agent, clones already meet on a node |
 
+Another model checked the argument and found that it holds for arbitrary standard hosts; it does not cover clones that one node has seen, and probes of Linux's per-subsystem state might catch Linux clones but are no complete fix and were not tested.
+
 **Test.** `only_one_of_two_identical_clones_on_different_nodes_writes`, which is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Both waited only for what the current records name, and the volume or attachment had just left them.
 
-**Fix.** The store keeps what is pending (`reconciler/src/state/fences.rs`). A volume lists the NQNs whose detach its target may not have applied. A deletion record keeps those hosts and the required replicas, until one of these is deleted or no order is left. `host-secret-applied` waits for both, and the new `volume-deleted` for the latter. NQNs are stored because `delete host` ends an identifier. A list of 64 stands for every host.
+**Fix.** The store keeps what is pending (`reconciler/src/state/fences.rs`). A volume lists the NQNs whose detach its target may not have applied. A deletion record keeps those hosts and the required replicas, until the node of one of these has applied the deletion or no order is left. `host-secret-applied` waits for both, and the new `volume-deleted` for the latter. NQNs are stored because `delete host` ends an identifier. A list of 64 stands for every host.
 
 Waiting for every volume that is not ready needs no state, but one dead volume would block every change of a secret.
 

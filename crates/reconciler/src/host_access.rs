@@ -63,7 +63,8 @@ impl HostAccess {
             return self.forget_host(host);
         }
         self.initiators.advance(cluster, host, self.statuses.entry(host).or_default());
-        let mut conflict = self.clone_conflicts.remove(&host).unwrap_or_default();
+        let mut conflict = (self.clone_conflicts.remove(&host))
+            .unwrap_or_else(|| CloneConflict::from_record(cluster.now, &cluster.hosts[&host].record));
         let is_ambiguous = conflict.advance(cluster, host, &self.statuses[&host]);
         self.clone_conflicts.extend(is_ambiguous.then_some((host, conflict)));
         if self.list_conflicting_addresses(cluster, host).is_empty() {

@@ -8,19 +8,27 @@
 //! agent takes every path before a frozen clone can return to one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use voldrain_types::{ContestedPath, HostId, HostStatus, NodeId};
+use voldrain_nvme::server::CONFLICT_LIFETIME;
+use voldrain_types::{ContestedPath, HostId, HostStatus, NodeId, Timestamp};
 
 use crate::HostRecord;
 use crate::state::{ClusterState, Priority};
 
-#[derive(Default)]
 pub(crate) struct CloneConflict {
     /// An agent tries every path without end, so the nodes report a conflict as long as two machines run.
     has_agent: bool,
+    /// The eviction of an earlier leader lasts until then, so that the nodes can report the conflict again.
+    inherited_until: Timestamp,
 }
 
 impl CloneConflict {
+    pub fn from_record(now: Timestamp, record: &HostRecord) -> Self {
+        let duration = if record.evicted_nodes.is_empty() { Duration::ZERO } else { CONFLICT_LIFETIME };
+        Self { has_agent: record.has_evicted_agent, inherited_until: now + duration }
+    }
+
     /// Records and publishes the paths to evict. Returns whether several machines may still be running.
     pub fn advance(
         &mut self,
@@ -29,14 +37,19 @@ impl CloneConflict {
         statuses: &BTreeMap<NodeId, HostStatus>,
     ) -> bool {
         let record = &cluster.hosts[&host].record;
-        let mut evicted_nodes = choose_evicted_nodes(cluster, record, statuses);
+        let evicted_nodes = choose_evicted_nodes(cluster, record, statuses);
         self.has_agent |= statuses.values().any(|status| status.declared_initiator.is_some());
         let is_ambiguous = record.initiator.as_ref().is_some_and(|incumbent| !incumbent.has_instance_id())
             && (statuses.values().any(|status| !status.conflicting_addresses.is_empty())
-                || (!evicted_nodes.is_empty() && !self.has_agent));
-        evicted_nodes.retain(|_| is_ambiguous);
-        if evicted_nodes != record.evicted_nodes {
-            cluster.update_host(host, Priority::Urgent, |record| record.evicted_nodes = evicted_nodes);
+                || (!evicted_nodes.is_empty() && (!self.has_agent || cluster.now < self.inherited_until)));
+        if !is_ambiguous || evicted_nodes.is_empty() {
+            if !record.evicted_nodes.is_empty() {
+                cluster.update_host(host, Priority::Urgent, HostRecord::end_evictions);
+            }
+        } else if (&evicted_nodes, self.has_agent) != (&record.evicted_nodes, record.has_evicted_agent) {
+            cluster.update_host(host, Priority::Urgent, |record| {
+                (record.evicted_nodes, record.has_evicted_agent) = (evicted_nodes, self.has_agent)
+            });
         }
         cluster.publish_initiator_ambiguity(host, is_ambiguous);
         is_ambiguous
@@ -58,7 +71,9 @@ fn choose_evicted_nodes(
     let is_current = |node: &NodeId| {
         cluster.nodes.get(node).is_some_and(|node| node.observed.applied_revision >= record.revision)
     };
-    evicted_nodes.extend(iter_nodes(ContestedPath::Evicted).filter(is_current));
+    if !record.has_ended_eviction {
+        evicted_nodes.extend(iter_nodes(ContestedPath::Evicted).filter(is_current));
+    }
     let kept_count = usize::from(iter_nodes(ContestedPath::Established).next().is_none());
     let new_nodes = iter_nodes(ContestedPath::New).filter(|node| !evicted_nodes.contains(node));
     evicted_nodes.extend(Vec::from_iter(new_nodes.skip(kept_count)));

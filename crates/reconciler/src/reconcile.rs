@@ -158,6 +158,7 @@ impl Reconciler {
         self.degradation.run_periodic_checks(&mut self.cluster);
         crate::record_holders::update_holders(&mut self.cluster);
         self.cluster.merge_tombstones();
+        self.cluster.complete_applied_fences();
         self.cluster.work.retry_unplaced_volumes();
         self.membership.resyncs.expire_slots(self.cluster.now);
         let stopping = self.cluster.nodes.values().filter(|node| is_awaiting_shutdown(node));

@@ -153,6 +153,10 @@ pub struct HostRecord {
     pub fenced_initiators: Vec<Uuid>,
     /// The nodes that give `initiator` no association, because it may be one of several clones.
     pub evicted_nodes: BTreeSet<NodeId>,
+    /// The clones behind `evicted_nodes` run the agent, so the eviction ends with their conflict.
+    pub has_evicted_agent: bool,
+    /// An eviction has ended, so a node's report of one that `evicted_nodes` lacks is outdated.
+    pub has_ended_eviction: bool,
     /// The version of all fields but the secret and `last_nsid`.
     pub revision: StoreRevision,
 }
@@ -171,8 +175,16 @@ impl HostRecord {
             initiator: None,
             fenced_initiators: Vec::new(),
             evicted_nodes: BTreeSet::new(),
+            has_evicted_agent: false,
+            has_ended_eviction: false,
             revision: StoreRevision::default(),
         }
+    }
+
+    pub(crate) fn end_evictions(&mut self) {
+        self.has_ended_eviction |= !self.evicted_nodes.is_empty();
+        self.has_evicted_agent = false;
+        self.evicted_nodes.clear();
     }
 
     pub(crate) fn set_secret(&mut self, secret: Option<AcceptedSecrets>, revision: StoreRevision) {

@@ -112,7 +112,8 @@ pub fn delete_host_conflict(
     if !nodes.is_empty() {
         let message = format!(
             "a machine with the NQN {nqn} was refused by {} in the last {} s; stop the clone, run `nvme disconnect` for each \
-             path of the other machine that is reconnecting, and try again after that time",
+             path of the other machine that is reconnecting, and try again after that time; with the agent, \
+             the conflict ends by itself once the clone has stopped",
             cluster.join_node_names(nodes.into_iter()),
             voldrain_nvme::server::CONFLICT_LIFETIME.as_secs()
         );
@@ -120,7 +121,7 @@ pub fn delete_host_conflict(
     }
     let existed = !cluster.hosts[&id].record.evicted_nodes.is_empty();
     if existed {
-        cluster.update_host(id, Priority::Command, |record| record.evicted_nodes.clear());
+        cluster.update_host(id, Priority::Command, HostRecord::end_evictions);
         cluster.log_event(
             "host-conflict",
             Some(actor),

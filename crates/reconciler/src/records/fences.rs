@@ -1,7 +1,7 @@
 //! The hosts that may still reach a volume although no record attaches them.
 
 use uuid::Uuid;
-use voldrain_types::ReplicaId;
+use voldrain_types::{ReplicaId, StoreRevision};
 
 const MAX_DETACHED_HOST_COUNT: usize = 64;
 
@@ -33,8 +33,10 @@ pub struct DeletionFence {
     pub name: String,
     pub uuid: Uuid,
     pub hosts: DetachedHosts,
-    /// No request completes without each of these, so the deletion of one ends the fence.
+    /// No request completes without each of these, so the fence ends once the node of one has applied `revision`.
     pub required_replicas: Vec<ReplicaId>,
+    /// The revision that deleted the volume. `None` until the deletion is in a transaction.
+    pub revision: Option<StoreRevision>,
 }
 
 impl DeletionFence {

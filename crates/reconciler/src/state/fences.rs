@@ -30,11 +30,42 @@ impl ClusterState {
 
     pub fn forget_applied_detaches(&mut self, id: VolumeId) {
         let volume = &self.volumes[&id];
-        if !volume.stored.detached_hosts.is_empty() && self.are_detaches_applied(volume) {
+        if volume.stored.detached_hosts.is_empty() {
+            return;
+        }
+        if self.are_detaches_applied(volume) {
             self.update_volume_intent(id, Priority::Planned, |stored| {
                 stored.detached_hosts = DetachedHosts::default()
             });
+        } else {
+            self.work.detaching_volumes.insert(id);
         }
+    }
+
+    /// Ends the fences that nodes have applied. A rise of `applied_revision` marks no volume dirty.
+    pub fn complete_applied_fences(&mut self) {
+        for id in std::mem::take(&mut self.work.detaching_volumes) {
+            match self.volumes.get(&id).map(|volume| self.are_detaches_applied(volume)) {
+                Some(true) => self.work.mark_dirty(id),
+                Some(false) => _ = self.work.detaching_volumes.insert(id),
+                None => {}
+            }
+        }
+        let applied = self.deletion_fences.iter().filter(|(id, fence)| self.is_deletion_applied(**id, fence));
+        for id in Vec::from_iter(applied.map(|(id, _)| *id)) {
+            self.remove_deletion_fence(id);
+        }
+    }
+
+    /// A node that has applied the deletion serves no request, even while an absent disk keeps it from erasing the replica.
+    fn is_deletion_applied(&self, id: VolumeId, fence: &DeletionFence) -> bool {
+        let (Some(revision), Some(orders)) = (fence.revision, self.deletion_orders.get(&id)) else {
+            return false;
+        };
+        let has_applied =
+            |node| self.nodes.get(node).is_some_and(|node| node.observed.applied_revision >= revision);
+        fence.required_replicas.iter().filter_map(|replica| orders.get(replica)).any(has_applied)
+            || orders.values().all(has_applied)
     }
 
     /// Call it before the record loses the attachment of `nqn`.
@@ -54,7 +85,13 @@ impl ClusterState {
         // A lost history may have required other members, so then all must be deleted.
         let required = record.iter_required_members().filter(|_| !self.is_unconfirmed(id));
         let required_replicas = required.map(|member| member.replica).collect();
-        let fence = DeletionFence { name: record.name.clone(), uuid: record.uuid, hosts, required_replicas };
+        let fence = DeletionFence {
+            name: record.name.clone(),
+            uuid: record.uuid,
+            hosts,
+            required_replicas,
+            revision: None,
+        };
         self.deletion_fences.insert(id, fence);
     }
 
@@ -64,10 +101,14 @@ impl ClusterState {
             .get(&volume)
             .is_some_and(|fence| fence.required_replicas.contains(&deleted_replica))
         {
-            self.deletion_fences.remove(&volume);
-            self.writes.enqueue(RecordKey::Deletion(volume), Priority::Planned);
-            self.change_count += 1;
+            self.remove_deletion_fence(volume);
         }
+    }
+
+    fn remove_deletion_fence(&mut self, volume: VolumeId) {
+        self.deletion_fences.remove(&volume);
+        self.writes.enqueue(RecordKey::Deletion(volume), Priority::Planned);
+        self.change_count += 1;
     }
 
     /// Returns the pending fences, each with the nodes that have not confirmed the deletion.

@@ -24,6 +24,8 @@ pub(crate) struct WorkQueue {
     pub changed_hosts: BTreeSet<HostId>,
     /// Volumes with a `PlacementFailure`.
     pub unplaced_volumes: BTreeSet<VolumeId>,
+    /// Volumes with a detach that their nodes have not applied.
+    pub(super) detaching_volumes: BTreeSet<VolumeId>,
     /// Some node may have become eligible for `unplaced_volumes`.
     pub(super) has_new_capacity: bool,
     /// A node has become suspect or offline, so I/O may be waiting for some dirty volumes.

@@ -360,7 +360,10 @@ impl ClusterState {
             RecordKey::Deletion(id) => Record::Deletion(DeletionRecord {
                 volume: id,
                 replicas: self.deletion_orders.get(&id)?.clone(),
-                pending_fence: self.deletion_fences.get(&id).cloned(),
+                pending_fence: self.deletion_fences.get_mut(&id).map(|fence| {
+                    fence.revision.get_or_insert(self.record.revision);
+                    fence.clone()
+                }),
             }),
             RecordKey::Rollout(id) => Record::Rollout(self.rollouts.get(&id)?.clone()),
             RecordKey::Tombstone(id) => Record::Tombstone(*self.tombstones.records.get(&id)?),

@@ -172,7 +172,7 @@ fn explain_deletion_fences(
         volume: fence.name.clone(),
         reason: "deletion-unconfirmed".to_owned(),
         message: format!(
-            "its deletion has not reached {}, where it may still be served; reconnect those nodes, or run \
+            "its deletion has not reached {}, where it may still be served; reconnect those nodes or repair their `data_dir`, or run \
              `voldrain delete node NODE --force` for each that has stopped for good",
             cluster.join_node_names(nodes)
         ),

@@ -46,6 +46,8 @@ pub struct ModelNode {
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
     pub has_lost_blocks: bool,
+    /// It deletes no replica, as while a recorded disk is absent.
+    pub defers_deletions: bool,
     /// The connected hosts in its heartbeats.
     pub stalled_connections: Vec<HostId>,
     /// Sent with its heartbeats.
@@ -446,7 +448,7 @@ impl Model {
                 assignment.record.members.iter().any(|member| member.replica == replica)
             })
         };
-        for order in update.deletions {
+        for order in update.deletions.into_iter().filter(|_| !node.defers_deletions) {
             assert!(!is_assigned(order.replica, order.volume), "{order:?} names an assigned replica");
             node.replicas.remove(&order.replica);
             report.deleted_replicas.push(order);

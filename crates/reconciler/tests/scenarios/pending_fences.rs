@@ -5,6 +5,7 @@ use std::time::Duration;
 use voldrain_api::{self as api, Condition, VolumeSpec};
 use voldrain_nvme::auth::Secret;
 use voldrain_reconciler::{Command, Reply};
+use voldrain_types::control::{NodeMessage, Report};
 
 use crate::model::Model;
 use crate::operator::*;
@@ -118,4 +119,35 @@ fn stale_member_does_not_complete_a_forced_deletion_and_the_removal_of_the_other
         model.execute(Command::RemoveNode { node: get_name(index), force: true }).unwrap();
     }
     assert!(is_satisfied(&model, &condition));
+}
+
+#[test]
+fn revocation_does_not_wait_for_an_applied_detach_from_a_shared_volume() {
+    let mut model = Model::new(4, 4);
+    model.create_volumes(vec![VolumeSpec { shared: Some(true), ..build_spec("volume", &[0]) }]);
+    // An idle node reports only its revision, while the model's report would repeat the replica's status.
+    model.nodes[0].is_inventory_stalled = true;
+    model.run_for(Duration::from_secs(1));
+    model.execute(build_detach(false)).unwrap();
+    model.run_for(Duration::from_millis(500));
+    let applied_revision = model.nodes[0].inventory.revision;
+    model.send_message(0, NodeMessage::Report(Report { applied_revision, ..Default::default() }));
+    model.run_for(Duration::from_millis(500));
+    model.kill_node(0);
+    model.restart_controller();
+    model.run_for(Duration::from_secs(30));
+    let condition = revoke_secret(&mut model, 0);
+    assert!(is_satisfied(&model, &condition), "the applied detach is still pending");
+}
+
+#[test]
+fn deletion_completes_once_a_node_that_cannot_erase_its_replica_has_applied_it() {
+    let mut model = create_cut_off_volume(&[0], false);
+    model.nodes[0].defers_deletions = true;
+    delete_volume(&mut model, true);
+    let conditions = [Condition::VolumeDeleted { volume: "volume".into() }, revoke_secret(&mut model, 0)];
+    assert_pending_under_two_leaders(&mut model, &conditions[0]);
+    set_cut_off(&mut model, &[0], false);
+    assert_eq!(model.nodes[0].replicas.len(), 1);
+    assert!(conditions.iter().all(|condition| is_satisfied(&model, condition)), "the fence is still pending");
 }

@@ -192,3 +192,50 @@ fn machine_with_another_identifier_inherits_no_eviction() {
     model.run_for(Duration::from_secs(2));
     assert!(!is_path_evicted(&model, 1));
 }
+
+#[test]
+fn eviction_of_a_host_with_the_agent_expires_under_the_next_leader() {
+    let mut model = create_evicted_clone();
+    let status = HostStatus {
+        conflicting_addresses: vec!["192.0.2.1".into()],
+        contested_path: Some(ContestedPath::New),
+        declared_initiator: load_host(&model).initiator,
+        ..Default::default()
+    };
+    report_status(&mut model, 0, status);
+    model.run_for(Duration::from_secs(1));
+    restart_controller(&mut model);
+    report_path(&mut model, 1, ContestedPath::Evicted);
+    model.run_for(Duration::from_secs(20));
+    assert!(is_path_evicted(&model, 1), "the eviction ends before the clones can conflict again");
+    model.run_for(Duration::from_secs(15));
+    assert!(!model.nodes[1].inventory.hosts[&HOST].is_initiator_ambiguous, "the only machine is refused");
+}
+
+#[test]
+fn late_report_restores_no_eviction_that_has_ended() {
+    for is_takeover in [false, true] {
+        let mut model = create_evicted_clone();
+        (0..2).for_each(|index| report_status(&mut model, index, HostStatus::default()));
+        if is_takeover {
+            assert!(try_takeover(&mut model, 3, Uuid::from_u128(8), false));
+        } else {
+            model.execute(Command::DeleteHostConflict { host_nqn: get_host_nqn(0) }).unwrap();
+        }
+        for _ in 0..2 {
+            model.run_for(Duration::from_secs(1));
+            report_path(&mut model, 1, ContestedPath::Evicted);
+            model.run_for(Duration::from_secs(1));
+            assert!(!is_path_evicted(&model, 1), "the eviction is restored");
+            restart_controller(&mut model);
+        }
+    }
+}
+
+#[test]
+fn eviction_that_no_leader_has_recorded_is_adopted() {
+    let mut model = create_owned_host(3, Uuid::from_u128(7));
+    restart_controller(&mut model);
+    report_path(&mut model, 1, ContestedPath::Evicted);
+    model.wait_until("the eviction", |model| is_path_evicted(model, 1));
+}

@@ -159,6 +159,8 @@ fn convert_host(host: v1::HostRecord) -> HostRecord {
         initiator: None,
         fenced_initiators: Vec::new(),
         evicted_nodes: Default::default(),
+        has_evicted_agent: false,
+        has_ended_eviction: false,
     }
 }
 

@@ -15,6 +15,8 @@ define_schema! {
         21 => fenced_initiators: Vec<Bytes>,
         51 => revision: u64,
         70 => evicted_nodes: Vec<u32>,
+        71 => has_evicted_agent: bool,
+        72 => has_ended_eviction: bool,
     }
 
     message DetachedHosts for crate::DetachedHosts {
@@ -26,6 +28,7 @@ define_schema! {
         2 => uuid: Bytes,
         3 => hosts: DetachedHosts,
         4 => required_replicas: Vec<u64>,
+        5 => revision: Option<u64>,
     }
 
     message Initiator for voldrain_types::Initiator {
