@@ -11,3 +11,5 @@
 **Cost.** `recover volume` takes at least 3 s beside a dead node. Older controllers do not lead during such a salvage.
 
 **Tests.** `salvage_fences_the_members_that_only_the_controller_does_not_reach` in the simulator. `salvage_fences_the_members_that_only_hosts_reach` is expected to fail.
+
+**Another model checked the argument.** It holds only for a cluster of three nodes whose degraded volumes must survive a controller outage of any length, so it does not show that no fix exists. In a larger cluster the two cases differ: in a wave the old members still reach most other nodes, and in a total partition they reach none. The fix that remains to try is a lease for targets with a full member that is not required, which the leader or a majority of the nodes renews. `recover volume` would stop the renewals on a majority and wait for the lease to expire. It assumes a bounded clock drift, and stalls a degraded volume that reaches neither. A lease from the leader alone that outlasts a reboot would work on three nodes too, and make the command wait that long. Neither was built.

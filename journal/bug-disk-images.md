@@ -12,7 +12,7 @@
 
 **Cost.** After a power loss, one absent node stops its volumes until it returns or `replace node` is run. So does a member that no other reaches. A busy single-replica volume costs one store write in 5 s, and all of them at most 100 a second.
 
-**Tests.** `crates/sim/tests/sim/images.rs`, where two are expected to fail. The tests of a power loss that expected two replicas to serve now assert the wait, and all data after the third has returned.
+**Tests.** `crates/sim/tests/sim/images.rs`, where those of open bugs are expected to fail. The tests of a power loss that expected two replicas to serve now assert the wait, and all data after the third has returned.
 
 **What the fix broke.** A model that rechecked it found these:
 
@@ -21,5 +21,7 @@
 | `recheck1-ephemeral-node-blocks-power-loss-recovery` | The volume waited for a disk that was accepted only once the volume served. It is now accepted beside `min_copies` proven copies too |
 | `recheck1-two-absent-nodes-hide-lossless-remedy` | The message names `replace node` for each absent member |
 | `recheck1-accepted-additional-disk-does-not-serve` | `replace disk` clears the position too |
-| `recheck1-latest-disk-refused-after-image` | Only the advice: the latest disk still needs `--accept-data-loss` once an image has started |
+| `recheck1-latest-disk-refused-after-image` | Only the advice: the latest disk [still needs](bug-latest-disk-refused.md) `--accept-data-loss` once an image has started |
 | `recheck1-single-replica-blocks-advised-replace-node` | Only the advice: a node cannot be declared lost for some of its volumes |
+
+**Another model checked the argument for a single replica.** It holds for telling an image from a power loss: a plain host keeps no position, so only a witness that syncs before each acknowledgement can. It does not show that no fix exists, because a volume can wait in both cases. That was rejected for its cost alone, and remains to try: a clean stop records the final position, and after any other stop the volume waits for the operator, who knows whether an image was restored. The window is also wider than a second. No position is recorded while the node reaches no leader, and the 5 s become 450 s with 45,000 volumes. `image_of_a_single_replica_from_a_controller_outage_is_not_served` shows the former with an image that is 60 s old, and is expected to fail.

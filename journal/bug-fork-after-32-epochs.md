@@ -10,4 +10,4 @@
 
 **Cost.** Up to 3 KiB for each replica in the catalog. A replica that misses over 256 epochs is rebuilt, and is no base for a restore.
 
-**Tests.** `forked_member_is_kept_as_an_orphan_after_any_number_of_epochs` and `member_that_has_missed_200_epochs_resynchronizes` in the simulator.
+**Tests.** `forked_member_is_kept_as_an_orphan_after_any_number_of_epochs` and `member_that_has_missed_200_epochs_resynchronizes` in the simulator. `forked_member_is_diverged_if_the_lineage_starts_after_its_epoch` in the replicator tests shows the short lineage, and is expected to fail. Its control passes with a complete one. The fix that remains to try is to copy the whole replica whenever the lineage does not reach its position, which costs a rebuild instead of an orphan.

@@ -11,3 +11,5 @@
 **Cost.** A block that only the forked replica holds from before the fork stays in the orphan. A forked replica on an older release ignores the mark, and the salvage waits until its node is stopped and the command repeated.
 
 **Tests.** `salvage_does_not_merge_a_forked_member_that_no_target_has_contacted` in the simulator.
+
+**Another model checked the test.** The script no longer reaches the cause: its setup now needs a first `recover volume`, which drops the forked member before the salvage in question. The simulator's test does reach it. The member returns only for the salvage, and the test now also requires a safety violation once `Safeguard::Lineage` is removed.

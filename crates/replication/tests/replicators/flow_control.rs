@@ -217,6 +217,30 @@ fn switchover_returns_the_requests_behind_a_rate_limit() {
     );
 }
 
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "requests have waited 12 s for the rate limit")]
+fn rate_limit_yields_although_the_target_moves_every_4_s() {
+    let mut cluster = Cluster::start();
+    cluster.set_rate_limits(1, 0);
+    cluster.submit_writes(0, 128, 4096);
+    for (source, destination) in [(0, 1), (1, 0)] {
+        cluster.run_for(4 * SECOND);
+        cluster.move_target(destination, Some(NodeId(source)));
+        // The host submits each returned request again, on the new path.
+        let returned_count = cluster.count_responses(0, Err(HostError::Inaccessible));
+        cluster.responses.retain(|response| response.result.is_ok());
+        let epoch = cluster.records[0].epoch.0;
+        (0..returned_count)
+            .for_each(|_| cluster.submit_request(destination as usize, epoch, 0, build_write(4096)));
+    }
+    cluster.run_for(4 * SECOND);
+    let completed_count = cluster.count_responses(0, Ok(()));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.count_responses(0, Ok(())), 128, "the limit yields 5 s after the last switchover");
+    assert_eq!(128 - completed_count, 0, "requests have waited 12 s for the rate limit");
+}
+
 #[test]
 fn abandoned_requests_behind_a_rate_limit_are_answered_at_once() {
     let mut cluster = Cluster::start();

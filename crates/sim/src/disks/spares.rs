@@ -29,6 +29,12 @@ impl World {
         self.mount_disk(index, disk);
     }
 
+    /// Restarts the node on the image that `copy_disk` took, including the disk identity of that time.
+    pub fn mount_disk_image(&mut self, index: usize) {
+        let image = self.disk_copies.remove(&index).expect("copy_disk has taken an image");
+        self.mount_disk(index, image);
+    }
+
     /// Restarts the node on one of the disks that it had before, if there is one.
     pub fn mount_earlier_disk(&mut self, index: usize) {
         let disks = self.unmounted_disks.entry(index).or_default();

@@ -1,6 +1,7 @@
 //! A replica whose committed writes were abandoned is recognized however late it returns, and by a salvage too.
 
 use voldrain_api::Role;
+use voldrain_replication::Safeguard;
 use voldrain_sim::World;
 
 use crate::histories::wait_for_orphan;
@@ -56,7 +57,7 @@ fn member_that_has_missed_200_epochs_resynchronizes() {
 
 #[test]
 fn salvage_does_not_merge_a_forked_member_that_no_target_has_contacted() {
-    check_script(|world| {
+    check_counterexample(Safeguard::Lineage, |world| {
         fork_node_2(world)?;
         // The abandoned writes of these blocks have higher stamps.
         write_blocks(world, 0..8)?;

@@ -103,6 +103,54 @@ fn image_of_a_single_replica_from_its_last_second_is_not_served() {
     world.check_recovery().unwrap();
 }
 
+/// Returns a world whose node 0 has started on an image, and then on its latest disk as the volume's message advises.
+fn mount_latest_disk_after_image() -> Result<World, Failure> {
+    let mut world = crash_single_replica(0, seconds(7))?;
+    world.mount_disk_image(0);
+    check_stall(&mut world, 0, Operation::Read)?;
+    assert!(get_message(&world).contains("its disk is an earlier copy"), "{}", get_message(&world));
+    world.mount_earlier_disk(0);
+    world.run_for(seconds(10))?;
+    Ok(world)
+}
+
+#[test]
+fn latest_disk_that_is_accepted_with_data_loss_after_an_image_has_every_write() -> Outcome {
+    let mut world = mount_latest_disk_after_image()?;
+    world.give_up_disk(0)?;
+    read_blocks(&mut world)?;
+    world.check_no_lost_write()
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the latest disk needs --accept-data-loss")]
+fn latest_disk_is_accepted_without_data_loss_after_an_image() {
+    let mut world = mount_latest_disk_after_image().unwrap();
+    if !world.get_volume(0).unwrap().ready {
+        let result = world.declare_disk_lost(0);
+        assert!(result.is_ok(), "the latest disk needs --accept-data-loss: {result:?}");
+    }
+    read_blocks(&mut world).unwrap();
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "was committed from epochs")]
+fn image_of_a_single_replica_from_a_controller_outage_is_not_served() {
+    let mut world = World::new(create_settings(0));
+    world.create_volumes(&[create_shape(&[0])]).unwrap();
+    write_blocks(&mut world, 0..8).unwrap();
+    world.kill_controller(0);
+    world.copy_disk(0);
+    write_blocks(&mut world, 0..8).unwrap();
+    world.run_for(seconds(60)).unwrap();
+    world.cut_power(0);
+    world.roll_back_disk(0);
+    world.start_controller(0);
+    world.check_recovery().unwrap();
+}
+
 #[test]
 fn two_members_that_stay_away_after_a_power_loss_are_both_named_for_a_declaration() {
     check_script(|world| {

@@ -287,6 +287,47 @@ fn a_wiped_survivor_is_restored_from_a_chain_of_deltas() {
     });
 }
 
+/// Cuts the power of the only required full replica, on node 0, while the retired nodes 1 and 2 still run.
+fn crash_last_full_replica(world: &mut World) -> Outcome {
+    world.drain(&[1, 2], true)?;
+    world.wait_for_node_state(&[1, 2], NodeState::Retired)?;
+    write_blocks(world, 0..8)?;
+    world.cut_power(0);
+    Ok(())
+}
+
+#[test]
+fn a_volume_is_restored_from_running_retired_nodes_after_its_last_full_replica_crashes() {
+    check_script(|world| {
+        crash_last_full_replica(world)?;
+        write_block(world, 0)?;
+        read_blocks(world)
+    });
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the volume stalls although its retired nodes run")]
+fn a_volume_without_a_spare_node_resumes_after_its_last_full_replica_crashes() {
+    let mut world = start_world(Settings { node_count: 4, ..create_settings(0) }).unwrap();
+    crash_last_full_replica(&mut world).unwrap();
+    let result = write_block(&mut world, 0);
+    assert!(result.is_ok(), "the volume stalls although its retired nodes run: {result:?}");
+}
+
+#[test]
+fn a_volume_without_a_spare_node_resumes_once_a_retired_node_is_uncordoned() -> Outcome {
+    run_script(Settings { node_count: 4, ..create_settings(0) }, |world| {
+        crash_last_full_replica(world)?;
+        world.run_for(seconds(10))?;
+        let message = world.get_volume(0).unwrap().message.unwrap();
+        assert!(message.contains("uncordon node-1"), "{message}");
+        world.uncordon(&[1])?;
+        write_block(world, 0)?;
+        read_blocks(world)
+    })
+}
+
 #[test]
 fn a_volume_resumes_when_its_survivor_returns() {
     check_script(|world| {
