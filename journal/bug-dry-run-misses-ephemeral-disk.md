@@ -10,3 +10,6 @@ rollout would start such a wave.
 **Fix.** It asks `is_ephemeral_disk_needed`, as the drain does, for the whole wave. A rollout refuses that wave.
 
 **Tests.** `blockers::dry_run_names_an_ephemeral_disk_exactly_if_the_drain_does`.
+
+**Second find.** A model that tested the fix showed that any new full copy skipped the check
+(`recheck4/dry-run-misses-ephemeral-blocker-after-copy`). The forecast now counts those copies. The same test has the case.

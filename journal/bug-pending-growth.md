@@ -15,3 +15,7 @@ falls back to the current size. `grow` to a smaller size than the pending one ca
 pending growth still reserves no capacity, so it can lose its space and wait.
 
 **Tests.** The three tests of `placement::create_stuck_growth`.
+
+**Second find.** A model that tested the fix showed that only rebuilds fell back to the current size
+(`recheck4/waiting-growth-blocks-disk-evacuation`). `build_placement` now does it for every caller, and the growth's own move
+starts only with the room. The test is `replica_moves_at_its_current_size_while_a_growth_lacks_capacity`.

@@ -19,3 +19,7 @@ reasons are `waiting-for-node` and, last, `pending`. A missing delta beside a re
 
 **Tests.** `scenarios/blockers.rs`, and `random_faults::every_volume_that_remains_on_a_node_is_a_blocker`, which failed at
 its second seed before the fix.
+
+**Second find.** A model that tested the fix showed that a move which is abandoned and begun again passed for progress in the
+evacuation of a disk (`recheck4/disk-evacuation-loops-without-blocker`). It is now `destination-not-prepared`, and the next move
+takes another node. The test is `evacuation_of_a_disk_names_a_move_that_is_never_prepared`.

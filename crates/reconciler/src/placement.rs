@@ -236,12 +236,8 @@ pub fn build_placement(
         .member_failures
         .iter()
         .filter(|(_, failures)| failures.count_failures(cluster.now) > 0);
-    Placement {
-        size_bytes: volume
-            .stored
-            .pending_size_bytes
-            .filter(|_| is_full)
-            .unwrap_or(volume.get_record().size_bytes),
+    let placement = Placement {
+        size_bytes: volume.get_record().size_bytes,
         unwritten_bytes: 0,
         is_delta: !is_full,
         // A member that this change removes still has its files on its node.
@@ -253,7 +249,14 @@ pub fn build_placement(
         peer_nodes: members.iter().filter(is_peer).map(|member| member.node).collect(),
         avoided_nodes: recent_failures.map(|&(node, _)| node).collect(),
         excluded_disk: None,
-    }
+    };
+    // A full replica gets room for a pending growth, unless no node has that much.
+    let pending_size_bytes = volume.stored.pending_size_bytes.filter(|_| is_full);
+    let grown = pending_size_bytes.map(|size_bytes| Placement { size_bytes, ..placement.clone() });
+    let nodes = cluster.index.node_ids.iter().copied();
+    grown
+        .filter(|grown| find_best_node(cluster, grown, &Reservations::default(), nodes).is_some())
+        .unwrap_or(placement)
 }
 
 /// Chooses the node for a new member beside `members`.
@@ -275,12 +278,6 @@ pub fn place_member(
     let path_nodes = host.map(|attachment| cluster.publisher.list_path_nodes(attachment.host));
     match find_best_node(cluster, &placement, &reservations, path_nodes.into_iter().flatten()) {
         Some((node, 0)) => Some(node),
-        _ => {
-            // A growth that lacks capacity must not keep the volume from its redundancy.
-            let smaller = (placement.size_bytes > record.size_bytes)
-                .then(|| Placement { size_bytes: record.size_bytes, ..placement.clone() });
-            choose_node(cluster, &placement, &reservations)
-                .or_else(|| choose_node(cluster, &smaller?, &reservations))
-        }
+        _ => choose_node(cluster, &placement, &reservations),
     }
 }

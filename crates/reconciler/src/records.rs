@@ -40,6 +40,8 @@ pub struct ClusterRecord {
     pub is_background_paused: bool,
     /// An operator has asked for even allocation, which is not reached yet.
     pub is_balancing_replicas: bool,
+    /// The nodes that were not schedulable when the balancing was requested, and that it does not wait for.
+    pub unbalanced_nodes: Vec<NodeId>,
     /// The version of all fields but the counters and `history`.
     pub settings_revision: StoreRevision,
     pub history: StoreHistory,

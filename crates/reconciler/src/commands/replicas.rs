@@ -117,9 +117,8 @@ pub fn rebalance_replicas(
     let total_bytes = moves.iter().map(|planned| planned.size_bytes).sum();
     if !request.dry_run {
         cluster.record.is_balancing_replicas = true;
-        for id in cluster.index.node_ids.clone() {
-            cluster.observe_node(id).is_excluded_from_balancing = !cluster.nodes[&id].is_schedulable();
-        }
+        let excluded = cluster.iter_nodes().filter(|node| !node.is_schedulable());
+        cluster.record.unbalanced_nodes = excluded.map(|node| node.record.id).collect();
         let message = format!("moving about {} replicas of {}", moves.len(), ByteSize(total_bytes));
         cluster.log_event("rebalance", Some(actor), None, None, message);
     }

@@ -115,7 +115,7 @@ fn find_blocker_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> 
         let returning = record.members.iter().find(|member| is_catching_up(cluster, volume, member));
         Some(returning.map_or(BlockerCause::NoDeltaNode, |member| build_copy_blocker(volume, member)))
     } else if record.members.iter().all(|member| member.role != Role::Syncing)
-        && is_ephemeral_disk_needed(cluster, volume, &[node])
+        && is_ephemeral_disk_needed(cluster, volume, &[node], 0)
     {
         Some(BlockerCause::EphemeralDisk(node))
     } else {
@@ -135,6 +135,11 @@ fn find_evacuation_blocker(cluster: &ClusterState, volume: &Volume, node: &Node)
     };
     if volume.health == VolumeHealth::Unavailable {
         Some(BlockerCause::VolumeUnavailable)
+    } else if let Some(planned) =
+        volume.get_move().filter(|_| volume.observed.unprepared_destination.is_some())
+    {
+        // Such a move is abandoned and begins again.
+        Some(BlockerCause::DestinationNotPrepared(planned.destination))
     } else if volume.placement_failure.for_replica {
         Some(BlockerCause::NoReplicaNode)
     } else if let Some(member) = record.members.iter().find(is_absent) {

@@ -83,10 +83,11 @@ pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bo
             }
         }
         // A new full replica, or one that catches up, is a further copy of every write.
-        let gains_copy = members.len() > record.members.len() + delta_count
-            || record.members.iter().any(|member| member.role == Role::Syncing && !is_leaving(member));
-        if should_retire && cause.is_none() && !gains_copy && is_ephemeral_disk_needed(cluster, volume, wave)
-        {
+        let is_syncing =
+            |member: &&Member| member.role == Role::Syncing && member.is_full() && !is_leaving(member);
+        let added_count = members[record.members.len()..].iter().filter(|member| member.is_full()).count()
+            + record.members.iter().filter(is_syncing).count();
+        if should_retire && cause.is_none() && is_ephemeral_disk_needed(cluster, volume, wave, added_count) {
             let is_erased = |node: &&NodeId| {
                 cluster.nodes[*node].record.has_ephemeral_disks && record.find_member(**node).is_some()
             };

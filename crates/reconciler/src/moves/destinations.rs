@@ -60,6 +60,7 @@ pub fn choose_stable_destination(cluster: &ClusterState, volume: &Volume) -> Opt
     let destinations = list_destinations(cluster, volume).into_iter().filter(|_| is_movable(cluster, volume));
     destinations.filter(|&node| !needs_path || has_working_path(cluster, volume, node)).min_by_key(|&node| {
         (
+            Some(node) == volume.observed.unprepared_destination,
             cluster.degraded_links.affects_target(volume, node),
             cluster.nodes[&node].get_projected_target_count(),
         )

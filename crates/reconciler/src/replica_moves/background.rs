@@ -39,7 +39,7 @@ pub fn is_background_work_suspended(cluster: &ClusterState) -> bool {
 pub fn iter_awaited_nodes(cluster: &ClusterState) -> impl Iterator<Item = NodeId> {
     let is_awaited = |node: &&Node| {
         cluster.record.is_balancing_replicas
-            && !node.observed.is_excluded_from_balancing
+            && !cluster.record.unbalanced_nodes.contains(&node.record.id)
             && !node.record.is_evacuating
             && (!node.is_schedulable() || node.index.out_of_sync_count > 0)
     };
@@ -128,7 +128,7 @@ impl BackgroundMoves {
             self.moving_volumes.insert(planned.volume);
         }
         if has_finished {
-            cluster.record.is_balancing_replicas = false;
+            (cluster.record.is_balancing_replicas, cluster.record.unbalanced_nodes) = Default::default();
             cluster.log_event("rebalance", None, None, None, "no replica is left to move".into());
         }
     }

@@ -198,7 +198,15 @@ fn apply_pending_size(cluster: &mut ClusterState, id: VolumeId) {
     match list_nodes_without_space(cluster, volume, size_bytes, &Reservations::default()).first() {
         None => cluster.update_volume(id, Priority::Command, |record| record.size_bytes = size_bytes),
         Some(&source) => {
-            start_replica_move(cluster, id, source, &[], "the volume grows beyond the node's free capacity");
+            if build_move_placement(cluster, volume, source).size_bytes == size_bytes {
+                start_replica_move(
+                    cluster,
+                    id,
+                    source,
+                    &[],
+                    "the volume grows beyond the node's free capacity",
+                );
+            }
             cluster.work.set_timer(id, cluster.now + background::RETRY_INTERVAL);
         }
     }

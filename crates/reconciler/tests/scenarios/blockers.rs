@@ -109,7 +109,9 @@ fn sigterm_waits_for_a_catch_up_that_will_retire_the_node() {
 
 #[test]
 fn dry_run_names_an_ephemeral_disk_exactly_if_the_drain_does() {
-    for ephemeral_count in 0..=2 {
+    for (ephemeral_count, wave) in
+        [(0, &[0, 1][..]), (1, &[0, 1]), (2, &[0, 1]), (1, &[0, 1, 2]), (3, &[0, 1, 2])]
+    {
         let mut model = Model::new(5, 5);
         for index in 0..ephemeral_count {
             model.kill_node(index);
@@ -118,16 +120,12 @@ fn dry_run_names_an_ephemeral_disk_exactly_if_the_drain_does() {
         }
         model.run_for(Duration::from_secs(2));
         model.create_volume(&[2, 0, 1]);
-        let request = api::DrainRequest {
-            nodes: get_names(&[0, 1]),
-            label: "patch".into(),
-            retire: true,
-            reason: None,
-        };
+        let request =
+            api::DrainRequest { nodes: get_names(wave), label: "patch".into(), retire: true, reason: None };
         let blockers = model.core.plan_drain(&request).unwrap().blockers;
-        model.drain(&[0, 1], "patch", true);
+        model.drain(wave, "patch", true);
         model.run_for(Duration::from_secs(5));
-        let actual = [0, 1].map(|index| model.list_blocker_reasons(index)).concat();
+        let actual = Vec::from_iter(wave.iter().flat_map(|&index| model.list_blocker_reasons(index)));
         assert_eq!(Vec::from_iter(blockers.into_iter().map(|blocker| blocker.reason)), actual);
         assert_eq!(actual.is_empty(), ephemeral_count < 2);
     }
@@ -141,4 +139,17 @@ fn volume_that_keeps_its_target_and_its_replica_on_a_node_remains_once() {
     model.drain(&[0], "patch", true);
     model.run_for(Duration::from_secs(2));
     assert_eq!(model.core.get_drain(&get_name(0)).unwrap().remaining_count, 1);
+}
+
+#[test]
+fn evacuation_of_a_disk_names_a_move_that_is_never_prepared() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    model.frozen_host = Some(voldrain_types::HostId(1));
+    evacuate_disk(&mut model, 0);
+    model.run_for(Duration::from_secs(10));
+    for _ in 0..50 {
+        model.run_for(Duration::from_secs(1));
+        assert_eq!(model.list_blocker_reasons(0), ["destination-not-prepared"]);
+    }
 }

@@ -177,6 +177,8 @@ fn balancing_waits_for_a_label_that_is_added_meanwhile_and_not_for_an_earlier_on
     model.cordon(&[6], "spare");
     model.is_copying_stalled = true;
     model.execute(Command::RebalanceReplicas(api::RebalanceRequest { dry_run: false })).unwrap();
+    model.restart_controller();
+    model.run_for(Duration::from_secs(5));
     model.cordon(&[0], "repair");
     model.resume_copying();
     model.run_for(Duration::from_secs(20));
@@ -275,4 +277,16 @@ fn slow_disk_that_keeps_a_replica_from_catching_up_gets_a_verdict() {
             model.wait_until("the verdict", |model| !model.core.get_summary().degraded_nodes.is_empty());
         assert_eq!(delay < Duration::from_secs(30), is_rebuild, "{delay:?}");
     }
+}
+
+#[test]
+fn replica_moves_at_its_current_size_while_a_growth_lacks_capacity() {
+    let mut model = create_stuck_growth();
+    let move_count = model.get_counters().replica_move_count;
+    let request = api::MoveReplicaRequest { from: get_name(2), to: None };
+    model.execute(Command::MoveReplica { volume: "volume".into(), request }).unwrap();
+    model.wait_until("the source is removed", |model| model.get_role(2).is_none());
+    model.run_for(Duration::from_secs(60));
+    // The growth then takes the node that has become free, and makes no move that gains nothing.
+    assert_eq!(model.get_counters().replica_move_count, move_count + 2);
 }

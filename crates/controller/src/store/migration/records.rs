@@ -103,6 +103,7 @@ fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
         is_background_paused: false,
         settings_revision: Default::default(),
         is_balancing_replicas: false,
+        unbalanced_nodes: Vec::new(),
         id: cluster.id,
         revision: cluster.revision,
         last_node: cluster.last_node,

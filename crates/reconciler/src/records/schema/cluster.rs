@@ -14,6 +14,7 @@ define_schema! {
         7 => last_rollout: u64,
         20 => is_background_paused: bool,
         40 => is_balancing_replicas: bool,
+        110 => unbalanced_nodes: Vec<u32>,
         51 => settings_revision: u64,
         120 => common_feature_level: u32,
         8 => history: StoreHistory,
