@@ -106,3 +106,31 @@ A model that did not write the change read it, and ran nothing.
 | Commit | Change | Verdict |
 |---|---|---|
 | ac78000 | Answers the finding on e4c346f. A destroyed block's exemption ends at its next acknowledged write, and an opened replica triggers the scan only on a node named by `replace node --accept-data-loss` | **Stricter than before e4c346f on the exemption, still slightly looser on the trigger.** After a whole-block write that began after the block was noted, new requests must succeed, and the block is no longer overwritten before the final comparison. But `nodes_with_accepted_loss` gains the node at submission, even if the command is refused or finds no leader, and never loses it. Once any store has resumed, each later restart of that node, or new replica on it, scans all volumes, and can exempt a block whose loss that command did not accept. This needs `allows_data_loss` and the unchanged criterion, and returned data is still checked. To be as strict, add the node only if the command takes effect, and remove it once its replicas have opened |
+
+## Review for 0.4.0
+
+A model that wrote none of these changes read the tests' changes from 894f36c to c964380, and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's random recovery commands | After a count of diverged reports fell to 3 of the required 5, seeds are added until it is reached, up to 1,200 | As strict on safety: the 300 seeds remain. **Looser on coverage, for the second time:** the rate may fall to a quarter unnoticed, and the test runs until it passes. To be as strict, keep 300 seeds and add a step that forks a replica, as `fork_node_2` does |
+| `deep_queue_behind_a_low_rate_limit_*` | Four fifths of each job must wait 4.5 s, and 128 requests get 16 a second. The longest waits of 7 and 10 s are gone | Stricter on the limit, which has yielded after 5 s since 8f3d62c. **Looser on retries:** no guest test now requires that Linux submits a returned write again |
+| `disturbed_rollout_restarts_each_node_once_*` | A node that another label has retired may catch up without the rollout's label | **Slightly looser.** The old invariant is wrong now, but the exemption begins at the other drain, not at the deferral, and accepts both states. To be as strict, begin it when the node catches up under that retirement, and from then on forbid the label |
+| Power loss: the simulator, `check_power_loss`, `old_disk_that_starts_first_*` and the independent check | Two of three restarted replicas must wait instead of serve | Stricter on safety, and all data is still read. The old assertion let two old images serve. Availability fell, which is a recorded cost. Only the simulator covers a member that never returns |
+| The simulator's loss exemptions | They apply to each affected volume, end for a refused command, and I3 counts each volume's copies | Stricter. Where losses are allowed, one rolled-back disk or a `delete node --force` still exempts its volumes for the rest of the run, although neither may lose a write |
+| `create_forked_orphan`, the identical clones, and a host's shard in the simulator | Node 2 is dropped before the rollback, the conflict is deleted by a command, and the shard follows the host's ID | As strict: the assertions are unchanged |
+| Restores: the model, the simulator and the independent check | An unheard node is given up with `--accept-data-loss`. One test uses `--assume-current`, and one keeps a node down | Stricter: the forced deletion must be refused first. The simulator's scripts still allow no loss |
+| Drains and labels in `failover.rs`, `saved_records.rs` and the independent check | A second node must save each command | As strict: every destination is still stalled. The product changed |
+| Rollouts: another team's retirement, `abort`, exit code 255, and etcd's hold | The rollout waits or skips, `abort` exits with 3, and a later restart is no success | Stricter: the old assertions reported unfinished nodes as done. The hold's text was only renamed |
+| `certificate_expiry.rs` | Certificates last 3 s instead of 1 s, and are issued every 8 s until one expires | As strict on expiry: a daemon now ignores an expired file. These three tests would tolerate one missed reload |
+| The engine's model | A copy's `covered_through` ends before any later write of its block | A narrower workload, and sound: the removed inputs broke that field's contract |
+| `older_sweep_never_replaces_*` | Copy b is restored after its failed write | As strict: it still requires that copy b lacks the last sweep |
+| The NVMe queue's bound | 1,024 commands instead of 128 | Looser by design, and still exact. The old bound disconnected Linux hosts |
+| The ANA log, the lineage, and the replica count | 16,384 namespaces without a reconnect, 256 epochs, and a comparison before one replica remains | Stricter |
+| Thread counts, wrapped NSIDs, and the NVMe fixture's statuses | They follow new constants and fields | As strict |
+| Guests and the Kubernetes rig | `event_idx=off`, a controller that vanishes is not live, and absent annotations have no hook | As strict on the product. That `event_idx` caused the hang is unproven |
+| `.ci/run` | The privileged tests, more guest scenarios and seven more on the rig | Stricter |
+
+No new test lacks a check, and every `should_panic` has an `expected` message. That of `single_replica_on_an_absent_node_*` matches any
+command that fails. Three known issues have no test that is expected to fail: the hung controller of Linux 6.12, the privileged pod
+beside a writable one, and the latest disk that is refused after an image.
