@@ -134,3 +134,7 @@ A model that wrote none of these changes read the tests' changes from 894f36c to
 No new test lacks a check, and every `should_panic` has an `expected` message. That of `single_replica_on_an_absent_node_*` matches any
 command that fails. Three known issues have no test that is expected to fail: the hung controller of Linux 6.12, the privileged pod
 beside a writable one, and the latest disk that is refused after an image.
+
+Two of the looser checks were then repaired as the review proposed. `random_recovery_commands` has its 300 seeds again, and its count of
+diverged replicas moved to 40 further seeds that begin with a fork, which gave 34 against the required 5. `random_rollouts` asserts the
+label's exact state again. The guest test still lacks a write that Linux submits again.

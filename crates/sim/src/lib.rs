@@ -33,7 +33,7 @@ pub use disks::additional::run_several_disks;
 pub use monitor::Coverage;
 pub use network::Machine;
 pub use operator::VolumeShape;
-pub use recovery_commands::run_recovery_commands;
+pub use recovery_commands::{run_recovery_commands, run_recovery_commands_after_fork};
 pub use replica_moves::run_replica_moves;
 pub use scenario::{run_disk_loss, run_patch_cycle, run_random_faults, run_store_rollbacks};
 pub use settings::Settings;

@@ -17,6 +17,7 @@ use crate::scenario::start_loaded_world;
 use crate::{Coverage, Failure, Settings, World};
 
 const STEP_COUNT: usize = 40;
+const FORK_STEP_DURATION: Duration = Duration::from_secs(4);
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +62,29 @@ pub fn run_recovery_commands(settings: Settings) -> Result<Coverage, Failure> {
     if settings.seed % 2 == 1 {
         world.allow_data_loss();
     }
+    run_recovery_steps(world)
+}
+
+/// Begins with a history that only the first node has, because all other disks are rolled back while it is down.
+pub fn run_recovery_commands_after_fork(settings: Settings) -> Result<Coverage, Failure> {
+    let mut world = start_loaded_world(settings)?;
+    (world.allows_recovery, world.allows_disk_faults) = (false, false);
+    world.allow_data_loss();
+    let other_nodes = 1..settings.node_count;
+    other_nodes.clone().for_each(|index| world.copy_disk(index));
+    world.run_for(FORK_STEP_DURATION)?;
+    world.cut_power(0);
+    world.run_for(FORK_STEP_DURATION)?;
+    other_nodes.clone().for_each(|index| world.cut_power(index));
+    other_nodes.clone().for_each(|index| world.roll_back_disk(index));
+    other_nodes.for_each(|index| world.start_node(index));
+    world.observe_lost_logs(true);
+    world.run_for(FORK_STEP_DURATION)?;
+    world.start_node(0);
+    run_recovery_steps(world)
+}
+
+fn run_recovery_steps(mut world: World) -> Result<Coverage, Failure> {
     for _ in 0..STEP_COUNT {
         let random = &mut world.environment.random;
         let (step, _) =

@@ -25,7 +25,7 @@ struct RandomRollout {
     settings: RolloutSettings,
     runner: Option<String>,
     started_nodes: BTreeSet<usize>,
-    /// The nodes that another label has retired after their command's start.
+    /// The nodes that the rollout has released before their catch-up, because another label retired them.
     foreign_retirements: BTreeSet<String>,
 }
 
@@ -49,13 +49,7 @@ impl RandomRollout {
             1 => model.restart_controller(),
             2 => _ = model.update_rollout(RolloutAction::Pause),
             3..=6 => _ = model.update_rollout(RolloutAction::Resume),
-            7 | 8 => {
-                let retire = self.rng.random();
-                model.drain(&[index], "firmware", retire);
-                if retire && self.started_nodes.contains(&index) {
-                    self.foreign_retirements.insert(get_name(index));
-                }
-            }
+            7 | 8 => model.drain(&[index], "firmware", self.rng.random()),
             9 | 10 => model.uncordon(&Vec::from_iter(0..NODE_COUNT), "firmware"),
             _ => {}
         }
@@ -89,16 +83,21 @@ impl RandomRollout {
         }
     }
 
-    fn check_invariants(&self) {
+    fn check_invariants(&mut self) {
         let (model, rollout) = (&self.model, self.model.get_rollout());
         assert!(CONTROL_PLANE_NODES.iter().filter(|index| !model.nodes[**index].is_running).count() <= 1);
         let is_suspended = rollout.runner.is_none() || rollout.state == RolloutState::Paused;
         for node in &rollout.nodes {
-            let has_label = model.core.get_node(&node.name).unwrap().drain_labels.contains(&rollout.label);
-            let is_deferred =
-                node.phase == Phase::CatchingUp && self.foreign_retirements.contains(&node.name);
-            assert!(
-                has_label != matches!(node.phase, Phase::Pending | Phase::Done) || is_deferred,
+            let view = model.core.get_node(&node.name).unwrap();
+            let has_label = view.drain_labels.contains(&rollout.label);
+            let is_catching_up = node.phase == Phase::CatchingUp;
+            if is_catching_up && !has_label && view.retire_labels.iter().any(|label| label == "firmware") {
+                self.foreign_retirements.insert(node.name.clone());
+            }
+            let is_released = is_catching_up && self.foreign_retirements.contains(&node.name);
+            assert_eq!(
+                has_label,
+                !(is_released || matches!(node.phase, Phase::Pending | Phase::Done)),
                 "{node:?}"
             );
             assert!(!(is_suspended && matches!(node.phase, Phase::Draining | Phase::Ready)), "{node:?}");

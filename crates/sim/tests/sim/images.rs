@@ -172,7 +172,7 @@ fn two_members_that_stay_away_after_a_power_loss_are_both_named_for_a_declaratio
 
 /// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "a command does not succeed")]
+#[should_panic(expected = "no other node is known to hold a current copy of 1 volumes")]
 fn single_replica_on_an_absent_node_does_not_stop_its_replicated_volumes() {
     let result = run_script(create_settings(0), |world| {
         world.create_volumes(&[create_shape(&[0, 1, 2]), create_shape(&[2])])?;

@@ -4,11 +4,8 @@ use voldrain_sim::{
 };
 
 fn run_seeds(seed_count: u64, run: fn(Settings) -> Result<Coverage, Failure>) -> Coverage {
-    run_seed_range(0..seed_count, run)
-}
-
-fn run_seed_range(seeds: std::ops::Range<u64>, run: fn(Settings) -> Result<Coverage, Failure>) -> Coverage {
-    let results: Vec<_> = seeds.into_par_iter().map(|seed| run(Settings::from_seed(seed))).collect();
+    let results: Vec<_> =
+        (0..seed_count).into_par_iter().map(|seed| run(Settings::from_seed(seed))).collect();
     let mut coverage = Coverage::default();
     for result in results {
         coverage += result.unwrap_or_else(|failure| panic!("{failure}"));
@@ -53,14 +50,13 @@ fn every_volume_heals_without_loss_after_any_one_disk_is_lost() {
 
 #[test]
 fn replicas_stay_identical_and_guards_lose_nothing_under_random_recovery_commands() {
-    let mut coverage = run_seeds(300, run_recovery_commands);
+    let coverage = run_seeds(300, run_recovery_commands);
     assert!(coverage.salvage_count >= 20 && coverage.compared_replica_count >= 10_000, "{coverage:?}");
-    // Few seeds have a diverged replica, and any change of timing selects others.
-    for first_seed in (300..1200).step_by(100) {
-        if coverage.diverged_replica_count < 5 {
-            coverage += run_seed_range(first_seed..first_seed + 100, run_recovery_commands);
-        }
-    }
+}
+
+#[test]
+fn replicas_stay_identical_under_random_recovery_commands_after_a_fork() {
+    let coverage = run_seeds(40, voldrain_sim::run_recovery_commands_after_fork);
     assert!(coverage.diverged_replica_count >= 5, "{coverage:?}");
 }
 
