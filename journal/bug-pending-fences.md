@@ -2,7 +2,7 @@
 
 **Found by** models that tested the known and production parts: `known/deleted-volume-keeps-acknowledging` and `production/revocation-ignores-detaching-volume`.
 
-**Symptoms.** With a volume's nodes cut off from the controller, `delete volume --force` exited with 0. So did `--revoke-previous` after a detach. The host went on writing.
+**Symptoms.** With a volume's nodes cut off from the controller, `delete volume --force` exited with 0. So did `--revoke-previous` after a detach. The host went on writing. In `known/k6-deleted-volume-serves-again`, a deletion that no member had heard of was undone by a restore. The same wait fixes that.
 
 **Cause.** Both waited only for what the current records name, and the volume or attachment had just left them.
 
