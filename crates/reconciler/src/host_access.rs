@@ -32,6 +32,16 @@ fn get_fingerprint(secret: &HostSecret) -> Option<u64> {
     Secret::parse(&secret.0).ok().map(|secret| secret.get_fingerprint())
 }
 
+fn get_clone_conflict<'a>(
+    conflicts: &'a mut BTreeMap<HostId, CloneConflict>,
+    cluster: &ClusterState,
+    host: HostId,
+) -> &'a mut CloneConflict {
+    conflicts
+        .entry(host)
+        .or_insert_with(|| CloneConflict::from_record(cluster.now, &cluster.hosts[&host].record))
+}
+
 impl HostAccess {
     pub fn new(cluster: &ClusterState) -> Self {
         let hosts = cluster.hosts.values().filter(|host| !host.record.evicted_nodes.is_empty());
@@ -63,10 +73,10 @@ impl HostAccess {
             return self.forget_host(host);
         }
         self.initiators.advance(cluster, host, self.statuses.entry(host).or_default());
-        let mut conflict = (self.clone_conflicts.remove(&host))
-            .unwrap_or_else(|| CloneConflict::from_record(cluster.now, &cluster.hosts[&host].record));
-        let is_ambiguous = conflict.advance(cluster, host, &self.statuses[&host]);
-        self.clone_conflicts.extend(is_ambiguous.then_some((host, conflict)));
+        let conflict = get_clone_conflict(&mut self.clone_conflicts, cluster, host);
+        if !conflict.advance(cluster, host, &self.statuses[&host]) {
+            self.clone_conflicts.remove(&host);
+        }
         if self.list_conflicting_addresses(cluster, host).is_empty() {
             self.conflicting_hosts.remove(&host);
         } else if self.conflicting_hosts.insert(host) {
@@ -142,6 +152,11 @@ impl HostAccess {
             if let Some(declared) = &status.declared_initiator {
                 record_declared_addresses(cluster, host, declared);
             }
+            get_clone_conflict(&mut self.clone_conflicts, cluster, host).record_ages(
+                cluster.now,
+                node,
+                &status,
+            );
             self.replace_status(cluster, node, status);
             self.advance_initiator(cluster, host);
         }

@@ -10,23 +10,61 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use voldrain_nvme::server::CONFLICT_LIFETIME;
+use voldrain_nvme::server::{CONFLICT_LIFETIME, ESTABLISHED_AGE};
 use voldrain_types::{ContestedPath, HostId, HostStatus, NodeId, Timestamp};
 
 use crate::HostRecord;
 use crate::state::{ClusterState, Priority};
 
+#[derive(Default)]
 pub(crate) struct CloneConflict {
     /// An agent tries every path without end, so the nodes report a conflict as long as two machines run.
     has_agent: bool,
     /// The eviction of an earlier leader lasts until then, so that the nodes can report the conflict again.
     inherited_until: Timestamp,
+    /// The earliest time at which a node noticed the conflict. Another node may hear of it much later.
+    start: Option<ReportedAge>,
+    association_ages: BTreeMap<NodeId, ReportedAge>,
+    /// Some node reported a refusal at the last `advance`.
+    is_reported: bool,
+}
+
+/// A time that may precede this process's clock.
+#[derive(Clone, Copy)]
+struct ReportedAge {
+    age: Duration,
+    received_at: Timestamp,
+}
+
+impl ReportedAge {
+    fn get_age(self, now: Timestamp) -> Duration {
+        self.age.saturating_add(now - self.received_at)
+    }
 }
 
 impl CloneConflict {
     pub fn from_record(now: Timestamp, record: &HostRecord) -> Self {
         let duration = if record.evicted_nodes.is_empty() { Duration::ZERO } else { CONFLICT_LIFETIME };
-        Self { has_agent: record.has_evicted_agent, inherited_until: now + duration }
+        Self { has_agent: record.has_evicted_agent, inherited_until: now + duration, ..Self::default() }
+    }
+
+    pub fn record_ages(&mut self, now: Timestamp, node: NodeId, status: &HostStatus) {
+        let build_age = |age| ReportedAge { age, received_at: now };
+        let starts = self.start.into_iter().chain(status.conflict_age.map(build_age));
+        self.start = starts.max_by_key(|start| start.get_age(now));
+        self.association_ages.remove(&node);
+        self.association_ages.extend(status.association_age.map(|age| (node, build_age(age))));
+    }
+
+    /// A node judges its association by the time at which it heard of the conflict, so it may overrate it.
+    fn classify_path(&self, now: Timestamp, node: NodeId, status: &HostStatus) -> Option<ContestedPath> {
+        let is_new = self.start.zip(self.association_ages.get(&node)).is_some_and(|(start, association)| {
+            association.get_age(now) < start.get_age(now).saturating_add(ESTABLISHED_AGE)
+        });
+        match status.contested_path? {
+            ContestedPath::Established if is_new => Some(ContestedPath::New),
+            path => Some(path),
+        }
     }
 
     /// Records and publishes the paths to evict. Returns whether several machines may still be running.
@@ -37,10 +75,19 @@ impl CloneConflict {
         statuses: &BTreeMap<NodeId, HostStatus>,
     ) -> bool {
         let record = &cluster.hosts[&host].record;
-        let evicted_nodes = choose_evicted_nodes(cluster, record, statuses);
+        let mut evicted_nodes = choose_evicted_nodes(cluster, self, record, statuses);
+        let is_reported = statuses.values().any(|status| !status.conflicting_addresses.is_empty());
+        // A node that has missed the conflict may hold a clone's association. Any eviction keeps the conflict open for it.
+        if std::mem::replace(&mut self.is_reported, is_reported) && !is_reported && evicted_nodes.is_empty() {
+            let is_unheard = |id: &NodeId| {
+                !self.association_ages.contains_key(id)
+                    && cluster.nodes.get(id).is_some_and(|node| !node.is_reachable())
+            };
+            evicted_nodes.extend(cluster.publisher.list_path_nodes(host).into_iter().filter(is_unheard));
+        }
         self.has_agent |= statuses.values().any(|status| status.declared_initiator.is_some());
         let is_ambiguous = record.initiator.as_ref().is_some_and(|incumbent| !incumbent.has_instance_id())
-            && (statuses.values().any(|status| !status.conflicting_addresses.is_empty())
+            && (is_reported
                 || (!evicted_nodes.is_empty() && (!self.has_agent || cluster.now < self.inherited_until)));
         if !is_ambiguous || evicted_nodes.is_empty() {
             if !record.evicted_nodes.is_empty() {
@@ -58,12 +105,15 @@ impl CloneConflict {
 
 fn choose_evicted_nodes(
     cluster: &ClusterState,
+    conflict: &CloneConflict,
     record: &HostRecord,
     statuses: &BTreeMap<NodeId, HostStatus>,
 ) -> BTreeSet<NodeId> {
     let path_nodes = cluster.publisher.list_path_nodes(record.id);
     let iter_nodes = |path| {
-        let reports = statuses.iter().filter(move |(_, status)| status.contested_path == Some(path));
+        let reports = statuses
+            .iter()
+            .filter(move |(node, status)| conflict.classify_path(cluster.now, **node, status) == Some(path));
         reports.map(|(node, _)| *node).filter(|node| path_nodes.contains(node))
     };
     let mut evicted_nodes = record.evicted_nodes.clone();

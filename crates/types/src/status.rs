@@ -192,6 +192,10 @@ pub struct HostStatus {
     /// The other nodes from which the host has just reported that it gets no answer.
     pub silent_nodes: Vec<crate::NodeId>,
     pub contested_path: Option<crate::ContestedPath>,
+    /// The time since this node noticed a conflict, or heard of it. A change of an age alone causes no report.
+    pub conflict_age: Option<Duration>,
+    /// The time since the latest association began, if `contested_path` is set.
+    pub association_age: Option<Duration>,
 }
 
 impl HostStatus {

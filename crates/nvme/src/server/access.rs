@@ -80,7 +80,7 @@ impl NvmeServer {
         };
         if let Some(host) = self.hosts.get_mut(&host_id).filter(|host| host.reported_status != status) {
             host.reported_status = status.clone();
-            self.outputs.push_back(Output::HostStatus(status));
+            self.outputs.push_back(Output::HostStatus(host.initiators.add_ages(self.swept_at, status)));
         }
     }
 }

@@ -39,8 +39,8 @@ const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for an initiator without an instance identifier. Linux reconnects after 10 s by default.
 const STOCK_FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
 /// A clone has tried every path this long after its first association.
-const ESTABLISHED_AGE: Duration = STOCK_FIRST_CONNECT_TIMEOUT;
-/// A conflict is reported for this long after the last refusal.
+pub const ESTABLISHED_AGE: Duration = STOCK_FIRST_CONNECT_TIMEOUT;
+/// A conflict is reported for this long after the last refusal, and after the controller has acknowledged it.
 pub const CONFLICT_LIFETIME: Duration = Duration::from_secs(30);
 const SILENT_PATH_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_HELD_CONNECT_COUNT: usize = 8;
@@ -114,6 +114,11 @@ impl Initiators {
 
     pub fn handle_entry(&mut self, now: Timestamp, old: &HostEntry, new: &HostEntry) {
         self.expects_reconnect &= old.admission != HostAdmission::Nobody;
+        if let (HostAdmission::Only(previous), HostAdmission::Only(next)) = (&old.admission, &new.admission)
+            && !previous.is_same_machine(next)
+        {
+            self.conflict = None;
+        }
         if new.is_path_evicted && !old.is_path_evicted {
             self.eviction_deadline = Some(now + CONFLICT_LIFETIME);
         } else if !new.is_path_evicted && new.admission != old.admission {
@@ -157,6 +162,17 @@ impl Initiators {
         }
     }
 
+    /// Adds the ages, by which the controller compares this node's association with another node's refusal.
+    pub fn add_ages(&self, now: Timestamp, status: HostStatus) -> HostStatus {
+        let is_contested = status.contested_path.is_some() || self.conflict.is_some();
+        let get_age = |time: Timestamp| now.max(time) - time;
+        HostStatus {
+            conflict_age: self.contested_since.filter(|_| is_contested).map(get_age),
+            association_age: status.contested_path.map(|_| get_age(self.associated_at)),
+            ..status
+        }
+    }
+
     fn has_deadline(&self) -> bool {
         !self.held_connects.is_empty()
             || self.conflict.is_some()
@@ -164,6 +180,12 @@ impl Initiators {
             || !self.silent_nodes.is_empty()
             || matches!(self.controller_probe, ControllerProbe::Running { .. })
     }
+}
+
+/// Whether a controller that has heard of a conflict would have changed `entry`.
+fn is_acknowledgement_due(entry: &HostEntry) -> bool {
+    !entry.is_initiator_ambiguous
+        && matches!(&entry.admission, HostAdmission::Only(incumbent) if !incumbent.has_instance_id())
 }
 
 impl NvmeServer {
@@ -261,6 +283,12 @@ impl NvmeServer {
         }
         self.contested_hosts.remove(&host_id);
         let Some(host) = self.hosts.get_mut(&host_id) else { return };
+        if let Some((_, expires_at)) = &mut host.initiators.conflict
+            && host.is_assigned
+            && is_acknowledgement_due(&host.entry)
+        {
+            *expires_at = now + CONFLICT_LIFETIME;
+        }
         host.initiators.conflict.take_if(|(_, expires_at)| now >= *expires_at);
         host.initiators.eviction_deadline.take_if(|deadline| now >= *deadline);
         host.initiators.silent_nodes.retain(|_, expires_at| now < *expires_at);

@@ -82,9 +82,9 @@ impl NvmeServer {
         self.lease = None;
         self.handle_update(now, &removals);
         self.handle_update(now, update);
-        let statuses =
-            self.hosts.values().map(|host| &host.reported_status).filter(|status| !status.is_empty());
-        self.outputs.extend(statuses.cloned().map(Output::HostStatus));
+        let hosts = self.hosts.values().filter(|host| !host.reported_status.is_empty());
+        let statuses = hosts.map(|host| host.initiators.add_ages(now, host.reported_status.clone()));
+        self.outputs.extend(statuses.map(Output::HostStatus));
         self.has_snapshot = true;
     }
 

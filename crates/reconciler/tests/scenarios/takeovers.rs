@@ -239,3 +239,24 @@ fn eviction_that_no_leader_has_recorded_is_adopted() {
     report_path(&mut model, 1, ContestedPath::Evicted);
     model.wait_until("the eviction", |model| is_path_evicted(model, 1));
 }
+
+#[test]
+fn node_that_misses_a_whole_conflict_is_evicted_until_the_operator_ends_it() {
+    let mut model = create_owned_host(3, Uuid::from_u128(7));
+    model.change_node(2, |node| node.is_cut_off = true);
+    model.close_stream(2);
+    let status = HostStatus {
+        conflicting_addresses: vec!["192.0.2.1".into()],
+        contested_path: Some(ContestedPath::Established),
+        ..Default::default()
+    };
+    report_status(&mut model, 0, status);
+    model.run_for(Duration::from_secs(30));
+    report_path(&mut model, 0, ContestedPath::Established);
+    model.run_for(Duration::from_secs(1));
+    assert_eq!(load_host(&model).evicted_nodes.len(), 1, "a clone can keep its path to the absent node");
+    assert!(!is_path_evicted(&model, 0) && !is_path_evicted(&model, 1));
+    model.execute(Command::DeleteHostConflict { host_nqn: get_host_nqn(0) }).unwrap();
+    model.run_for(Duration::from_secs(1));
+    assert!(!model.nodes[0].inventory.hosts[&HOST].is_initiator_ambiguous);
+}

@@ -146,3 +146,40 @@ fn identical_clone_takes_no_established_path_from_the_incumbent() {
         world.run_for(seconds(35))
     });
 }
+
+/// Lets a clone take the one path that the owner lacks while no controller runs, and be refused on the others.
+fn connect_clone_without_controller(world: &mut World) -> Outcome {
+    world.block_traffic(Machine::Host(0), Machine::Node(2));
+    record_file_host_id(world)?;
+    world.run_for(seconds(30))?;
+    world.kill_controller(0);
+    world.start_host_with_id(CLONE, FILE_HOST_ID);
+    wait_for_admission(world, CLONE)?;
+    world.run_for(seconds(3))?;
+    // Like `nvme connect-all`, it does not repeat a Connect that was refused.
+    (0..2).for_each(|node| world.block_traffic(Machine::Host(CLONE), Machine::Node(node)));
+    Ok(())
+}
+
+#[test]
+fn identical_clone_that_connects_without_a_controller_is_evicted_later() {
+    for outage_seconds in [14, 50] {
+        check_script(|world| {
+            connect_clone_without_controller(world)?;
+            world.run_for(seconds(outage_seconds))?;
+            assert_eq!(world.list_nodes_with_all_hosts(), [0, 1, 2]);
+            world.start_controller(0);
+            world.run_for(seconds(10))?;
+            assert_eq!(world.list_nodes_with_all_hosts(), [0, 1], "the clone keeps its path");
+            write_block(world, 0)?;
+            world.cut_host_power(CLONE);
+            world.heal_network();
+            world.run_for(seconds(5))?;
+            world.cut_host_power(0);
+            world.run_for(seconds(35))?;
+            world.delete_host_conflict(0)?;
+            world.start_host_with_id(0, FILE_HOST_ID);
+            wait_for_admission(world, 0)
+        });
+    }
+}

@@ -52,6 +52,8 @@ define_schema! {
         7 => silent_nodes: Vec<u32>,
         20 => contested_path: Option<ContestedPath>,
         70 => returning_candidates: Vec<Bytes>,
+        71 => conflict_age: Option<u64>,
+        72 => association_age: Option<u64>,
     }
 
     oneof ContestedPath for crate::ContestedPath {
