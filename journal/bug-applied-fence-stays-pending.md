@@ -9,3 +9,5 @@
 **Fix.** The deletion record keeps its revision, and the periodic check ends both kinds of fence (`complete_applied_fences`). A node that cannot save its records still confirms nothing, so the blocker also names the repair of `data_dir`.
 
 **Tests.** `deletion_completes_once_a_node_that_cannot_erase_its_replica_has_applied_it` and `revocation_does_not_wait_for_an_applied_detach_from_a_shared_volume`. The latter first passed without the fix, because the model's nodes repeat a replica's status after each update.
+
+After these fixes, seed 81 of `every_promise_holds_on_nodes_with_several_shards_and_disks` erased all disks of a node that was unheard after a restore. The simulated operator passed `--accept-data-loss` to `replace node`, but never to `replace disk`, which the guard also requires once an unheard node is given up. It now does, only for that node and while the recovery waits for its disks. The monitor still allows no lost write. The guard is stricter than necessary there, because it does not record which node was given up.

@@ -62,6 +62,8 @@ pub struct World {
     pub(crate) allows_recovery: bool,
     /// Whether the random faults damage the disk of the unreliable node.
     pub(crate) allows_disk_faults: bool,
+    /// The nodes that the operator has replaced with `accept_data_loss` since their additional disks last worked.
+    pub(crate) replaced_nodes: std::collections::BTreeSet<String>,
     /// For each node, the last command that set (`true`) or removed its label.
     pub(crate) label_commands: BTreeMap<usize, (CommandId, bool)>,
     pub(crate) retirements: RetirementCheck,
@@ -103,6 +105,7 @@ impl World {
             command_count: 0,
             allows_recovery: true,
             allows_disk_faults: true,
+            replaced_nodes: Default::default(),
             label_commands: BTreeMap::new(),
             retirements: RetirementCheck::default(),
             failed_store_count: 0,

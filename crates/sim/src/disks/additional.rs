@@ -188,13 +188,26 @@ impl World {
                 (0..self.environment.settings.node_count).filter_map(|index| self.repair_disks(index)),
             );
             match faults.first() {
-                None => return Ok(()),
+                None => {
+                    self.replaced_nodes.clear();
+                    return Ok(());
+                }
                 Some(fault) if self.environment.now > deadline => {
                     return Err(self.build_failure(false, fault.clone()));
                 }
                 Some(_) => {}
             }
         }
+    }
+
+    /// Whether a recovery of the store waits for the disks of node `name`, whose `data_dir` was given up. These need the
+    /// same consent. The monitor allows no loss for it.
+    fn is_abandoned_after_rollback(&self, name: &str) -> bool {
+        let cause = format!("records that the control store lacks may be known to {name}:");
+        self.replaced_nodes.contains(name)
+            && self.get_reconciler().is_some_and(|reconciler| {
+                reconciler.get_summary().warnings.iter().any(|warning| warning.contains(&cause))
+            })
     }
 
     /// Takes one step for the first disk of the node that needs one, and describes that disk.
@@ -232,7 +245,12 @@ impl World {
                     && node.disk_statuses.iter().all(|other| other.id != Some(identity.id.0))
                 {
                     self.environment.monitor.coverage.replaced_disk_count += 1;
-                    self.submit_command(build_order(index, status.path.clone(), DiskAction::Replace));
+                    let request = api::DiskRequest {
+                        disk: status.path.clone(),
+                        action: DiskAction::Replace,
+                        accept_data_loss: self.is_abandoned_after_rollback(&name),
+                    };
+                    self.submit_command(Command::UpdateDisk { node: name, request });
                 } else {
                     let empty = self.create_additional_disk(index);
                     self.swap_additional_disk(index, slot, empty);
