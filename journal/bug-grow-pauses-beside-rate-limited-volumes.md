@@ -5,3 +5,5 @@
 **Cause.** All replicas announce the new size together. The first scan resizes the device, which disables every other path until its own controller is scanned, and 6.1 spends about 5 s on each rate-limited volume before it. `identified_namespaces` keeps the NSID through a growth, so `list_unidentified_volumes` omits the disabled path and the controller permits the move.
 
 **Still open,** for lack of time. The fix to try: record the size that the host has identified, and list the volume as unidentified while it differs. For the pause without a drain, let the standbys report the new size only once the host has identified it at the target.
+
+**Test.** `status_lists_a_grown_volume_until_the_host_has_identified_its_size` in the NVMe target's tests is expected to fail. It covers the status that permits the move. The pause without a drain has no test.

@@ -548,6 +548,45 @@ async fn unreachable_controller_is_removed_only_if_it_holds_a_former_attachment_
     assert_eq!([live, still_attached, last_path].map(|port| kernel.is_deleted(port)), [false; 3]);
 }
 
+/// Attaches volume 3 again as NSID 5 and detaches volume 2, while a node in `state` keeps the paths `nsids`.
+/// Returns whether the agent removes that node's controller.
+async fn is_outdated_controller_removed(state: &str, nsids: &[u32]) -> bool {
+    let (cluster, ports, kernel) = start_cluster().await;
+    cluster.update_cluster(|cluster| {
+        (2..=3).for_each(|nsid| cluster.add_volume(nsid, &[0, 1, 2, 3], 4096));
+        cluster.remove_volume(2);
+        cluster.reattach_volume(3, 5);
+    });
+    let [live, outdated] = ports[..2].try_into().unwrap();
+    let uuid = Uuid::from_u128(7);
+    kernel.add_controller(live, SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
+    let paths = Vec::from_iter(nsids.iter().map(|nsid| (*nsid, "inaccessible")));
+    kernel.add_controller(outdated, SUBSYSTEM_NQN, state, &paths);
+    kernel.set_path_attribute(outdated, 3, "uuid", &uuid.to_string());
+    kernel.update_network(|network| network.ignored_namespace = Some((5, uuid)));
+    let _agent = kernel.start_agent(live, &[]);
+    tokio::time::timeout(Duration::from_secs(20), wait_until(|| kernel.is_deleted(outdated))).await.is_ok()
+}
+
+#[tokio::test]
+#[should_panic(expected = "the path of detached NSID 2 keeps the former attachment")]
+async fn former_attachment_is_removed_beside_a_detached_volume() {
+    assert!(is_outdated_controller_removed("connecting", &[3]).await, "NSID 3 alone is not removed");
+    assert!(
+        is_outdated_controller_removed("connecting", &[2, 3]).await,
+        "the path of detached NSID 2 keeps the former attachment"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "a live standby path keeps the former attachment")]
+async fn former_attachment_is_removed_from_a_live_standby() {
+    assert!(
+        is_outdated_controller_removed("live", &[3]).await,
+        "a live standby path keeps the former attachment"
+    );
+}
+
 #[tokio::test]
 async fn new_address_of_a_node_is_connected_only_once_the_former_one_is_dead() {
     let (cluster, ports, kernel) = start_cluster().await;

@@ -139,3 +139,22 @@ fn target_requests_two_more_scans_after_a_growth() {
     let scan_times = fixture.list_scan_times(admin, 40, |_| {});
     assert_eq!(scan_times, [0, 2, 16]);
 }
+
+#[test]
+#[should_panic(expected = "the status reports a path that has not identified the new size")]
+fn status_lists_a_grown_volume_until_the_host_has_identified_its_size() {
+    let mut fixture = Fixture::new();
+    let admin = fixture.connect_host().admin;
+    assert_eq!(fixture.fetch_size(admin), Some(VOLUME_BYTES));
+    assert_eq!(fixture.unidentified_volumes, []);
+    fixture.grow_volume(false);
+    fixture.send_heartbeats(4);
+    assert_eq!(
+        fixture.unidentified_volumes,
+        [VOLUME],
+        "the status reports a path that has not identified the new size"
+    );
+    assert_eq!(fixture.fetch_size(admin), Some(2 * VOLUME_BYTES));
+    fixture.send_heartbeats(4);
+    assert_eq!(fixture.unidentified_volumes, []);
+}
