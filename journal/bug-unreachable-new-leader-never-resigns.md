@@ -8,6 +8,6 @@
 
 **Fix.** A leader resigns if most nodes have not joined after 10 s and a standby is alive. A controller that has resigned in the last 10 minutes, or whose certificate is unusable, delays each takeover, so two faulty controllers do not pass the leadership between them. Resigning without a limit was rejected: with most nodes really down it would restart every timer for good.
 
-**Cost.** With most nodes down, each controller resigns once in 10 minutes. If the last to lead is the unreachable one, it stays until its 10 minutes have passed.
+**Cost.** With most nodes down, the controllers resign in turn, within the limits of [a later fix](bug-resignations-used-up-without-nodes.md).
 
 **Test.** `standby_with_an_expired_certificate_is_named_and_no_successor`.

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use voldrain_transport::{Credentials, Identity, TlsFiles, resolve_host_aliases};
 
 use crate::certificates::OwnCertificates;
-use crate::leader::{Leader, list_own_hosts, wait_for_own_fault};
+use crate::leader::{Leader, ResignationLimits, list_own_hosts, wait_for_own_fault};
 use crate::listener::accept_connections;
 use crate::restore::RestoreDetector;
 use crate::role::Role;
@@ -28,8 +28,6 @@ const STREAM_THREAD_COUNT: usize = 4;
 /// All nodes connect at once after an election.
 const LISTEN_BACKLOG: u32 = 4096;
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
-/// A controller resigns at most this often, because its successor may have the same fault or not exist.
-const RESIGNATION_INTERVAL: Duration = Duration::from_secs(600);
 const LEADER_TIMEOUTS_PER_MEASUREMENT: u32 = 5;
 
 /// Runs a controller until SIGTERM or SIGINT.
@@ -188,10 +186,10 @@ impl Supervisor {
     async fn run(self) -> Result<()> {
         let mut standby =
             Standby::new(self.backend.clone(), self.config.name.clone(), self.config.leader_timeout);
-        let mut may_resign_at = Instant::now();
+        let mut limits = ResignationLimits::new(Instant::now().into());
         loop {
             let (leadership, records) = tokio::select! {
-                result = self.win_election(&mut standby, may_resign_at) => result?,
+                result = self.win_election(&mut standby, &limits) => result?,
                 () = self.wait_for_stop() => return Ok(()),
             };
             let result = tokio::select! {
@@ -199,16 +197,16 @@ impl Supervisor {
                 error = leadership.renew_until_lost() => Err(error),
                 error = leadership.flush_until_lost() => Err(error),
                 never = self.maintenance.compact_periodically(self.config.compaction_interval) => match never {},
-                reason = self.wait_for_resignation(may_resign_at) => Err(StoreError::Resigned(reason)),
+                reason = self.wait_for_resignation(&limits) => Err(StoreError::Resigned(reason)),
                 () = self.wait_for_stop() => Ok(()),
             };
             match result {
                 Err(error @ (StoreError::Deposed | StoreError::Unavailable(_))) => {
                     self.set_role(Role::Unready { reason: format!("lost the leadership: {error}") });
                 }
-                Err(error @ StoreError::Resigned(_)) => {
+                Err(error @ StoreError::Resigned(reason)) => {
                     self.set_role(Role::Unready { reason: error.to_string() });
-                    may_resign_at = Instant::now() + RESIGNATION_INTERVAL;
+                    limits.record_resignation(reason, Instant::now().into());
                     _ = timeout(RESIGN_TIMEOUT, leadership.release_leader_key()).await;
                 }
                 // etcd still accepts a deletion, which tells the standbys at once.
@@ -230,36 +228,32 @@ impl Supervisor {
         _ = self.stop.clone().wait_for(|should_stop| *should_stop).await;
     }
 
-    /// Returns why this controller should not lead, at `earliest_time` or later.
-    async fn wait_for_resignation(&self, earliest_time: Instant) -> &'static str {
-        tokio::time::sleep_until(earliest_time.into()).await;
+    /// Returns why this controller should not lead, once `limits` allow it.
+    async fn wait_for_resignation(&self, limits: &ResignationLimits) -> &'static str {
         let mut roles = self.role.subscribe();
         let role = roles.wait_for(|role| matches!(role, Role::Leader(_))).await.map(|role| role.clone());
         match role {
-            Ok(Role::Leader(leader)) if self.backend.is_shared() => wait_for_own_fault(&leader).await,
+            Ok(Role::Leader(leader)) if self.backend.is_shared() => wait_for_own_fault(&leader, limits).await,
             _ => std::future::pending().await,
         }
     }
 
-    /// A controller that could not resign again yet lets the others poll several times first. One that no node
-    /// could connect to comes last.
-    fn get_takeover_delay(&self, may_resign_at: Instant) -> Duration {
+    /// A controller that no node could connect to comes last.
+    fn get_takeover_delay(&self, limits: &ResignationLimits) -> Duration {
         if self.backend.is_shared() && !self.certificates.is_usable() {
             self.config.leader_timeout
-        } else if Instant::now() < may_resign_at {
-            self.config.leader_timeout / 2
         } else {
-            Duration::ZERO
+            limits.get_takeover_delay(self.config.leader_timeout, Instant::now().into())
         }
     }
 
     async fn win_election(
         &self,
         standby: &mut Standby,
-        may_resign_at: Instant,
+        limits: &ResignationLimits,
     ) -> Result<(Arc<Leadership>, Records), StoreError> {
         loop {
-            standby.takeover_delay = self.get_takeover_delay(may_resign_at);
+            standby.takeover_delay = self.get_takeover_delay(limits);
             match standby.poll_election().await {
                 Ok(Election::Won(leadership, records)) => return Ok((leadership, records)),
                 Ok(Election::Following { leader_name }) => {

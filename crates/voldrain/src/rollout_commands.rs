@@ -5,12 +5,18 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
-use voldrain_api::{Client, Node};
+use voldrain_api::{Client, ClientError, ErrorKind, Node};
 
 /// What ssh returns when it loses its connection, as it does when the node reboots.
 const SSH_DISCONNECT_EXIT_CODE: i32 = 255;
 /// How long after that the node's daemon may still run. systemd kills a service after 90 s.
 const NODE_STOP_TIMEOUT: Duration = Duration::from_secs(120);
+/// Long enough for the controller's own machine to reboot.
+pub const CONTROLLER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// An answer that takes longer may come from a new leader, after the client's retries.
+const SLOW_ANSWER_DURATION: Duration = Duration::from_secs(2);
+/// How long a new leader gets to find out whether a node still runs.
+const NODE_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -92,16 +98,35 @@ pub async fn resolve_disconnection(client: &Client, node: &Node, result: Command
     if !node.online {
         return result;
     }
-    let wait_for_stop = async {
-        let has_stopped = |current: Node| !current.online || current.run_id != node.run_id;
-        while !client.get_node(&node.name).await.is_ok_and(has_stopped) {
-            tokio::time::sleep(NODE_POLL_INTERVAL).await;
+    let mut deadline = deadline.min(Instant::now() + NODE_STOP_TIMEOUT);
+    let outage_deadline = deadline + CONTROLLER_OUTAGE_TIMEOUT;
+    let mut report_deadline = Instant::now();
+    loop {
+        let request_time = Instant::now();
+        // The controller may reboot with the node, and its outage is no evidence that the node still runs.
+        let is_outage = match client.get_node(&node.name).await {
+            Ok(current) if current.run_id != node.run_id => return CommandResult::Succeeded,
+            Ok(_) if request_time.elapsed() >= SLOW_ANSWER_DURATION => true,
+            // A new leader shows every node as offline until it has connected.
+            Ok(current) if !current.online && request_time >= report_deadline => {
+                return CommandResult::Succeeded;
+            }
+            Ok(_) => false,
+            Err(error) => is_controller_outage(&error),
+        };
+        if is_outage {
+            report_deadline = (Instant::now() + NODE_REPORT_TIMEOUT).min(outage_deadline);
+            deadline = deadline.max(report_deadline);
         }
-    };
-    let deadline = deadline.min(Instant::now() + NODE_STOP_TIMEOUT);
-    tokio::time::timeout_at(deadline.into(), wait_for_stop)
-        .await
-        .map_or(result, |()| CommandResult::Succeeded)
+        if request_time >= deadline {
+            return result;
+        }
+        tokio::time::sleep(NODE_POLL_INTERVAL).await;
+    }
+}
+
+pub fn is_controller_outage(error: &ClientError) -> bool {
+    error.is_transient() || error.get_kind() == Some(ErrorKind::Timeout)
 }
 
 /// Repeats the check until it passes, because a machine's other services may start after its node.

@@ -21,14 +21,15 @@ use crate::Incomplete;
 use crate::output::{format_list, print_blockers, print_message};
 use crate::rollout_claim::{Claim, read_boot_time, wait_for_former_runner};
 use crate::rollout_commands::{
-    CommandResult, resolve_disconnection, run_check, spawn_shell, wait_for_command,
+    CONTROLLER_OUTAGE_TIMEOUT, CommandResult, is_controller_outage, resolve_disconnection, run_check,
+    spawn_shell, wait_for_command,
 };
 use crate::shell_template::ShellTemplate;
 use crate::tables::get_rollout_nodes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Long enough for the controller's own machine to reboot.
-const CONTROLLER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// A node in a crash loop fails its check after this many further timeouts.
+const MAX_CHECK_RESTART_COUNT: u32 = 3;
 /// How long a rollout makes no progress before the runner prints what it waits for.
 const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const REPEATED_REPORT_INTERVAL: Duration = Duration::from_secs(120);
@@ -39,6 +40,13 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Whether the rollout's current state does not allow the request.
 fn is_refusal(error: &ClientError) -> bool {
     matches!(error.get_kind(), Some(ErrorKind::Conflict | ErrorKind::Unsafe))
+}
+
+#[derive(Default)]
+struct CheckAttempt {
+    /// The node's process when the check started.
+    run_id: String,
+    restart_count: u32,
 }
 
 pub struct RolloutRunner {
@@ -54,6 +62,7 @@ pub struct RolloutRunner {
     commands: JoinSet<(String, CommandResult)>,
     /// Until when this runner waits for the restart of each node, in order to check it.
     check_deadlines: BTreeMap<String, Instant>,
+    check_attempts: BTreeMap<String, CheckAttempt>,
     /// Not checked again until the rollout is resumed.
     failed_checks: BTreeSet<String>,
     timed_out_nodes: BTreeSet<String>,
@@ -111,6 +120,7 @@ impl RolloutRunner {
             timeout,
             check_template,
             check_deadlines: BTreeMap::new(),
+            check_attempts: BTreeMap::new(),
             failed_checks: BTreeSet::new(),
             commands: JoinSet::new(),
             timed_out_nodes: BTreeSet::new(),
@@ -160,7 +170,7 @@ impl RolloutRunner {
         loop {
             match self.synchronize_rollout().await {
                 Ok(()) => outage_start = None,
-                Err(error) if error.is_transient() || error.get_kind() == Some(ErrorKind::Timeout) => {
+                Err(error) if is_controller_outage(&error) => {
                     let outage_start = outage_start.get_or_insert_with(|| {
                         print_message(format!("{error}; retrying"));
                         Instant::now()
@@ -250,7 +260,12 @@ impl RolloutRunner {
             self.record_result(result.expect("no command's task panics"));
         }
         while let Some((node, action)) = self.unreported_results.front().cloned() {
-            if let Some(refusal) = self.send_action(&action).await? {
+            if matches!(action, RolloutAction::CheckFailed { .. })
+                && self.request_check_restart(&node).await?
+            {
+                print_message(format!("{node}: it restarted during its check, which starts again"));
+                self.failed_checks.remove(&node);
+            } else if let Some(refusal) = self.send_action(&action).await? {
                 print_message(format!("{node}: the command's result was not recorded: {refusal}"));
                 // A node that stopped again during its check needs another.
                 self.failed_checks.remove(&node);
@@ -266,7 +281,7 @@ impl RolloutRunner {
         self.cancel_announced_starts().await?;
         let rollout = self.client.get_rollout(&self.rollout.label).await?;
         self.update_rollout(rollout);
-        self.start_checks();
+        self.start_checks().await?;
         let offered_nodes: Vec<String> = get_rollout_nodes(&self.rollout, RolloutNodePhase::Ready)
             .filter(|node| !self.busy_nodes.contains(*node))
             .map(str::to_owned)
@@ -342,18 +357,31 @@ impl RolloutRunner {
     }
 
     /// Checks run in every state of the rollout, because their nodes stay retired until they pass.
-    fn start_checks(&mut self) {
+    async fn start_checks(&mut self) -> Result<(), ClientError> {
         let Some(template) = self.check_template.as_ref().filter(|_| self.claim.get_loss_cause().is_none())
         else {
-            return;
+            return Ok(());
         };
         for node in get_rollout_nodes(&self.rollout, RolloutNodePhase::Checking).map(str::to_owned) {
-            if !self.failed_checks.contains(&node) && self.busy_nodes.insert(node.clone()) {
+            if !self.failed_checks.contains(&node) && !self.busy_nodes.contains(&node) {
+                let run_id = self.client.get_node(&node).await?.run_id;
+                self.check_attempts.entry(node.clone()).or_default().run_id = run_id;
+                self.busy_nodes.insert(node.clone());
                 let check =
                     run_check(template.build_command(&node), self.rollout.settings.get_check_timeout());
                 self.commands.spawn(async move { (node, check.await) });
             }
         }
+        Ok(())
+    }
+
+    /// Returns whether the failed check of `node` starts again, because a restart has used up part of its timeout.
+    async fn request_check_restart(&mut self, node: &str) -> Result<bool, ClientError> {
+        let run_id = self.client.get_node(node).await?.run_id;
+        let attempt = self.check_attempts.entry(node.to_owned()).or_default();
+        let should_restart = attempt.run_id != run_id && attempt.restart_count < MAX_CHECK_RESTART_COUNT;
+        attempt.restart_count += u32::from(should_restart);
+        Ok(should_restart)
     }
 
     /// Whether a node is about to need its check from this runner.

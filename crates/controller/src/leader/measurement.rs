@@ -64,11 +64,13 @@ pub async fn send_measurements(
             let quorum = *quorums.borrow();
             let standby_faults =
                 standbys.iter().filter_map(|standby: &Registration| standby.fault.clone()).collect();
-            let standbys = Vec::from_iter(
-                standbys.into_iter().filter(|standby| standby.fault.is_none()).map(|standby| standby.hosts),
-            );
+            let (standby_names, standbys): (Vec<_>, Vec<_>) = (standbys.into_iter())
+                .filter(|standby| standby.fault.is_none())
+                .map(|standby| (standby.name, standby.hosts))
+                .unzip();
             let measurements = FleetMeasurements {
                 standby_faults,
+                controller_names: standby_names.into_iter().chain([config.name.clone()]).collect(),
                 control_plane_hosts: [own_hosts, standbys.concat()].concat(),
                 etcd_hosts,
                 is_only_controller: standbys.is_empty(),

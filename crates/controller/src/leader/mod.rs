@@ -34,7 +34,7 @@ pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSende
 use self::handle::{ReplySender, Request};
 use self::keyring::Keyring;
 pub use self::measurement::list_own_hosts;
-pub use self::self_check::wait_for_own_fault;
+pub use self::self_check::{ResignationLimits, wait_for_own_fault};
 use self::warm_up::WarmUp;
 use crate::Config;
 use crate::activity::ActivityStore;

@@ -21,7 +21,7 @@ const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 
 #[derive(Clone, PartialEq)]
 pub struct Registration {
-    name: String,
+    pub name: String,
     /// Chosen at random by each process. Its heartbeats use it as their term.
     id: u64,
     /// The names and addresses of its machine.

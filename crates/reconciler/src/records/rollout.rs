@@ -46,6 +46,8 @@ pub struct HealthBaseline {
     pub unavailable_volumes: BTreeSet<VolumeId>,
     pub pausing_volumes: BTreeSet<VolumeId>,
     pub faulty_disks: BTreeSet<(NodeId, DiskKey)>,
+    /// The largest set of controllers that were alive together.
+    pub controller_names: BTreeSet<String>,
     /// The mean latency that the tolerated share of volumes exceeded.
     pub latency: Duration,
 }

@@ -81,13 +81,17 @@ impl Gate<'_> {
                 .list_slowest_volumes()
                 .get(self.get_tolerated_count())
                 .map_or(Duration::ZERO, |volume| volume.mean_latency),
+            controller_names: self.measurements.controller_names.clone(),
             unhealthy_nodes,
         }
     }
 
-    /// A later fault of a volume or disk that has recovered makes the fleet worse than it was.
+    /// A later fault of a volume, disk or controller that has recovered makes the fleet worse than it was.
     pub fn remove_recovered_exemptions(&self, rollout: &mut RolloutRecord) {
         let (baseline, cluster) = (&mut rollout.baseline, self.cluster);
+        if self.measurements.controller_names.len() > baseline.controller_names.len() {
+            baseline.controller_names.clone_from(&self.measurements.controller_names);
+        }
         baseline.degraded_volumes.retain(|id| {
             cluster.volumes.get(id).is_some_and(|volume| volume.health != VolumeHealth::Healthy)
         });

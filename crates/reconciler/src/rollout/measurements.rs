@@ -8,6 +8,9 @@ use voldrain_types::NodeId;
 use super::gate::is_node_down;
 use crate::state::{ClusterState, Node};
 
+/// This many controllers can spare one, however many were alive before.
+const SUFFICIENT_CONTROLLER_COUNT: usize = 3;
+
 /// Covers the last 10 s.
 #[derive(Clone, Debug, Default)]
 pub struct FleetMeasurements {
@@ -16,6 +19,8 @@ pub struct FleetMeasurements {
     pub slow_volumes: Vec<SlowVolume>,
     /// The names and addresses of the leader and of the standbys that are alive.
     pub control_plane_hosts: Vec<String>,
+    /// The names of those controllers.
+    pub controller_names: BTreeSet<String>,
     /// Why running standbys could not lead. Those count as absent in the other fields.
     pub standby_faults: Vec<String>,
     pub etcd_hosts: Vec<String>,
@@ -78,6 +83,21 @@ impl FleetMeasurements {
         let other =
             other_nodes.find(|other| is_node_down(other) || (other.is_retiring() && !is_waiting(other)))?;
         Some(format!("runs part of the control plane, like {}, which is down or retired", other.record.name))
+    }
+
+    /// Returns why no machine of the control plane may stop while controllers of `expected_names` are down. Only their
+    /// count decides, because a replacement may have another name.
+    pub(super) fn describe_missing_controllers(&self, expected_names: &BTreeSet<String>) -> Option<String> {
+        // The leader is alive, also before its first measurement.
+        let live_count = self.controller_names.len().max(1);
+        (live_count < expected_names.len().min(SUFFICIENT_CONTROLLER_COUNT)).then(|| {
+            let missing_names = Vec::from_iter(expected_names.difference(&self.controller_names).cloned());
+            format!(
+                "runs part of the control plane, and these controllers are down or cannot lead: {}; start them, or \
+                 run `voldrain rollout accept`",
+                missing_names.join(", ")
+            )
+        })
     }
 
     /// Returns why the control plane could not fail over the volumes of `nodes`, of which `pausing_count` need that.

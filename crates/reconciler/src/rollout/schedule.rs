@@ -90,7 +90,11 @@ impl<'a> Availability<'a> {
             let awaits_command = |other: &Node| {
                 rollout.entries.iter().any(|entry| entry.node == other.record.id && entry.awaits_command())
             };
-            Some(format!("it {}", self.measurements.describe_missing_spare(others, awaits_command)?))
+            let reason =
+                (self.measurements.describe_missing_spare(others, awaits_command)).or_else(|| {
+                    self.measurements.describe_missing_controllers(&rollout.baseline.controller_names)
+                })?;
+            Some(format!("it {reason}"))
         }
     }
 

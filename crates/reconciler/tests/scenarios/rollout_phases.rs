@@ -465,3 +465,29 @@ fn crash_after_the_loss_of_the_runner_does_not_count_as_a_patch() {
     let mut scenario = Scenario::with_events(Default::default(), &[Start, LoseRunner, Crash, Boot]);
     assert_ne!(scenario.describe_settled_node(), "done", "a crash counts as the command's success");
 }
+
+#[test]
+fn control_plane_machine_waits_for_a_controller_that_has_stopped_during_the_rollout() {
+    let measure = |names: &[&str]| FleetMeasurements {
+        control_plane_hosts: get_names(&[0, 1]),
+        controller_names: names.iter().map(|name| name.to_string()).collect(),
+        ..Default::default()
+    };
+    for is_accepted in [false, true] {
+        let mut scenario = Scenario::with_events(Default::default(), &[]);
+        scenario.model.core.set_measurements(measure(&["first", "second", "third"]));
+        scenario.apply_events(&[Start, Succeed, Crash, ChangeLeader]);
+        scenario.model.core.set_measurements(measure(&["second", "third"]));
+        scenario.apply_events(&[Boot]);
+        let model = &mut scenario.model;
+        model.expect_hold(HoldReason::NodesUnavailable);
+        let message = model.get_rollout().message.unwrap();
+        assert!(message.contains("controllers are down or cannot lead: first;"), "{message}");
+        if is_accepted {
+            model.update_rollout(RolloutAction::Accept).unwrap();
+        } else {
+            model.core.set_measurements(measure(&["replacement", "second", "third"]));
+        }
+        assert_eq!(model.wait_for_wave(), [1]);
+    }
+}

@@ -529,3 +529,30 @@ async fn timeout_kills_the_descendants_of_a_command_and_abort_waits_for_the_oper
     wait_until("the rollout is aborted", async || get_rollout(&workspace).await["state"] == "aborted").await;
     assert_no_labels(&workspace).await;
 }
+
+#[tokio::test]
+async fn exit_code_255_succeeds_after_a_controller_outage_that_outlasts_the_wait_for_the_stop() {
+    let workspace = create_cluster(4).await;
+    workspace
+        .write_file("reboot.sh", "voldrain cluster kill --dir cluster controller-0; touch down; exit 255");
+    let runner = workspace
+        .spawn("rollout run --label patch --wave-size 1 --command-timeout 10s --exec 'sh reboot.sh' node-0");
+    wait_until("the controller is down", async || workspace.get_path("down").exists()).await;
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
+    workspace.run_ok("cluster start --dir cluster controller-0 node-0").await;
+    wait_for_outcome(runner).await.expect_exit_code(0);
+}
+
+#[tokio::test]
+async fn check_starts_again_if_its_node_has_restarted_during_its_timeout() {
+    let workspace = create_cluster(4).await;
+    // The first execution uses up the timeout, and the second passes.
+    workspace.write_file("check.sh", "[ -e checked ] && exit 0; touch checked; exec sleep 600");
+    let runner = spawn_rollout(&workspace, "--wave-size 1 --check 'sh check.sh' --check-timeout 15s node-0");
+    wait_until("the check runs", async || workspace.get_path("checked").exists()).await;
+    workspace.run_ok("cluster stop --dir cluster node-0").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    wait_for_outcome(runner).await.expect_exit_code(0);
+    assert_eq!(list_started_nodes(&workspace), ["node-0"]);
+}

@@ -56,6 +56,7 @@ define_schema! {
         5 => latency: u64,
         100 => unavailable_volumes: Vec<u64>,
         101 => faulty_disks: Vec<NodeDisk>,
+        102 => controller_names: Vec<String>,
     }
 
     entry NodeDisk for (NodeId, DiskKey) {
