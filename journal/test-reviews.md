@@ -138,3 +138,6 @@ beside a writable one, and the latest disk that is refused after an image.
 Two of the looser checks were then repaired as the review proposed. `random_recovery_commands` has its 300 seeds again, and its count of
 diverged replicas moved to 40 further seeds that begin with a fork, which gave 34 against the required 5. `random_rollouts` asserts the
 label's exact state again. The guest test still lacks a write that Linux submits again.
+
+One later change was checked by a model that did not write it. The simulated operator passes `--accept-data-loss` to `replace disk` for a
+node that is unheard after a restore, as it does to `replace node`. The monitor still allows no lost write, so the check is as strict.
