@@ -141,3 +141,6 @@ label's exact state again. The guest test still lacks a write that Linux submits
 
 One later change was checked by a model that did not write it. The simulated operator passes `--accept-data-loss` to `replace disk` for a
 node that is unheard after a restore, as it does to `replace node`. The monitor still allows no lost write, so the check is as strict.
+
+The audit's `check_host_blockers` now identifies the namespace on the destination, because a connection alone is no longer a path.
+Its assertions are unchanged. No other model has reviewed that yet.

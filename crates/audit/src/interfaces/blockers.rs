@@ -85,9 +85,10 @@ pub async fn check_host_blockers(cluster: &mut LocalCluster) -> Result<()> {
     cluster.run("voldrain drain node-0 --label x --no-wait").await?;
     wait_for_blocker(cluster, "host-has-no-path").await?;
 
-    // This host does not read the state of its new path.
-    let _destination_path = connect_host(cluster, "node-1", HOST_NQN, LOOPBACK).await?;
+    // This host finds the namespace on its new path, and does not read that path's state.
+    let destination_path = connect_host(cluster, "node-1", HOST_NQN, LOOPBACK).await?;
     wait_for_connections(2).await?;
+    expect_equal("the namespace count", destination_path.list_namespaces().await?.len(), 1)?;
     wait_for_blocker(cluster, "destination-not-prepared").await?;
     cluster
         .run(&format!("voldrain detach volume-0 --host {HOST_NQN} --force; voldrain drain node-0 --label x"))
