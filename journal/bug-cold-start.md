@@ -61,7 +61,7 @@ A model that rechecked the quorum found these:
 | `recheck10-replace-node-shrinks-witness-quorum` | Giving up a node that was only cut off shrank the quorum without a quorum, and 16 of 16 blocks were old after a rollback. Such a node now counts until the list has changed |
 | `recheck10-evacuated-nodes-stay-witnesses` | After a scale-down, one crash stalled I/O. An evacuated node now leaves the list while it runs |
 | `recheck10-retired-witnesses-displace-running-nodes` | The list was filled up to four with stopped retired nodes beside running ones, and one crash left no quorum. Running ones now come first |
-| `recheck14-deleted-witnesses-block-quorum-permanently` | After most witnesses had been stopped and deleted, no quorum could ever return. The running nodes then become the witnesses, as with `--assume-current` |
+| `recheck14-deleted-witnesses-block-quorum-permanently` | After most witnesses had been stopped and deleted, no quorum could ever return. The last such deletion now [needs `--assume-current`](bug-witnesses-reset-without-consent.md) |
 | `recheck10-old-offline-node-blocks-power-loss-recovery` | One node of 0.3.0 prevents the list, and every volume then waited for it. Without the list, a restarted member alone holds no volume |
 
 **What remains.**

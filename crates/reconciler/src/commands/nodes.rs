@@ -8,6 +8,7 @@ use super::{Accepted, PendingReply, Reply, accept_deletion};
 use crate::disks::loss::DiskLoss;
 use crate::disks::replacement::check_not_reconnecting;
 use crate::drain::{LabelKind, add_label, remove_label};
+use crate::rollback::witnesses::describe_deletion_risk;
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_nodes, find_nodes_to_label, validate_label, validate_reason};
 use crate::{DeletedId, FleetMeasurements, LabelDetails, RecordKey};
@@ -153,10 +154,12 @@ fn check_removable(cluster: &ClusterState, id: NodeId, force: bool) -> Result<()
         )
     } else if let Some(risk) = DiskLoss::of_node(id).find_risk(cluster) {
         format!("{risk}; start it, or run `voldrain replace node {name} --accept-data-loss` first")
-    } else if node.observed.has_joined {
-        return Ok(());
     } else {
-        return check_not_reconnecting(cluster, node);
+        if !node.observed.has_joined {
+            check_not_reconnecting(cluster, node)?;
+        }
+        let Some(risk) = describe_deletion_risk(cluster, id) else { return Ok(()) };
+        risk
     };
     Err(ApiError::new(ErrorKind::Unsafe, message))
 }

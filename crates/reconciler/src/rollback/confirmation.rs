@@ -158,6 +158,7 @@ pub fn assume_store_current(cluster: &mut ClusterState, actor: &str) {
     cluster.log_event("store-assumed-current", Some(actor), None, None, message);
     volumes.into_iter().for_each(|id| start_first_epoch(cluster, id));
     super::end_recovery(cluster);
+    super::witnesses::reset_witnesses(cluster);
 }
 
 fn has_record(cluster: &ClusterState, member: &Member) -> bool {

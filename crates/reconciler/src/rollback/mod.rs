@@ -344,8 +344,7 @@ fn end_recovery(cluster: &mut ClusterState) {
     let history = &mut cluster.record.history;
     if let Some(recovery) = history.recovery.as_mut().filter(|recovery| recovery.has_unheard_nodes) {
         (recovery.has_unheard_nodes, history.is_suspected) = (false, false);
-        // Most witnesses of an old backup may have been deleted since.
-        witnesses::reset_witnesses(cluster);
+        witnesses::replace_deleted_witnesses(cluster);
         cluster.writes.request_confirmation();
         defer_retirements(cluster, false);
     }

@@ -14,6 +14,9 @@ use voldrain_types::{Feature, NodeId};
 use crate::Witnesses;
 use crate::state::{ClusterState, Liveness, Node, Volume, get_quorum_size};
 
+const QUORUM_RULE: &str = "a replica becomes required, and min_copies is lowered, only once half of the nodes have saved that change";
+const OVERRIDE_REMEDY: &str = "run `voldrain recover store --assume-current` to count only the running nodes, if the store was not rolled back";
+
 fn can_save_revision(node: &Node) -> bool {
     node.is_reachable() && !node.is_unable_to_save()
 }
@@ -42,22 +45,16 @@ fn choose_witnesses(cluster: &ClusterState, current: &BTreeSet<NodeId>) -> BTree
 
 /// Adds the nodes that have reported, and removes those that are retired, evacuated, lost or deleted.
 pub fn update_witnesses(cluster: &mut ClusterState) {
-    let lists =
-        cluster.record.history.witnesses.iter().flat_map(|lists| [&lists.nodes, &lists.previous_nodes]);
-    // An operator has given up so many that no quorum can return.
-    if lists.into_iter().any(|ids| cluster.iter_witnesses(ids).count() < get_quorum_size(ids.len())) {
-        reset_witnesses(cluster);
-    }
     let default = Witnesses::default();
     let current = cluster.record.history.witnesses.as_ref().unwrap_or(&default);
+    // No history can lose a write of a store without volumes.
     if cluster.record.common_feature_level < Feature::SavedRevisions.get_level()
-        || !current.previous_nodes.is_empty()
+        || !current.previous_nodes.is_empty() && !cluster.volumes.is_empty()
     {
         return;
     }
     let nodes = choose_witnesses(cluster, &current.nodes);
-    if nodes != current.nodes {
-        // No history can lose a write of a store without volumes.
+    if nodes != current.nodes || !current.previous_nodes.is_empty() {
         let previous_nodes = if cluster.volumes.is_empty() { BTreeSet::new() } else { current.nodes.clone() };
         cluster.replace_witnesses(nodes, previous_nodes);
     }
@@ -73,38 +70,85 @@ fn list_missing_witnesses(cluster: &ClusterState) -> Option<Vec<NodeId>> {
     })
 }
 
-/// Makes the running nodes the witnesses if they are no quorum, on the operator's word or after a recovery. Returns
-/// whether it did.
+/// Makes the running nodes the witnesses if they are no quorum, and returns whether it did. No node then
+/// reveals a rollback to an earlier store, so this needs the operator's consent.
 pub fn reset_witnesses(cluster: &mut ClusterState) -> bool {
-    let lacks_quorum = list_missing_witnesses(cluster).is_some();
-    if lacks_quorum {
+    let is_needed = list_missing_witnesses(cluster).is_some();
+    if is_needed {
         cluster.replace_witnesses(choose_witnesses(cluster, &BTreeSet::new()), BTreeSet::new());
     }
-    lacks_quorum
+    is_needed
+}
+
+/// Whether the witnesses that `is_counted` are too few for a quorum.
+fn lacks_quorum(cluster: &ClusterState, is_counted: impl Fn(&Node) -> bool) -> bool {
+    let mut lists =
+        cluster.record.history.witnesses.iter().flat_map(|lists| [&lists.nodes, &lists.previous_nodes]);
+    lists.any(|ids| {
+        let nodes = ids.iter().filter_map(|id| cluster.nodes.get(id));
+        nodes.filter(|node| is_counted(node)).count() < get_quorum_size(ids.len())
+    })
+}
+
+fn has_abandoned_quorum(cluster: &ClusterState) -> bool {
+    lacks_quorum(cluster, |node| !node.record.disks.is_lost())
+}
+
+/// Returns why the deletion of node `id` needs an override of the quorum first. The deleted witnesses may only be cut
+/// off, and would vouch for an earlier store.
+pub fn describe_deletion_risk(cluster: &ClusterState, id: NodeId) -> Option<String> {
+    // `--assume-current` is refused during a recovery, and a warning names it afterwards.
+    let is_refused = !cluster.volumes.is_empty()
+        && !cluster.record.history.has_unheard_nodes()
+        && lacks_quorum(cluster, |node| node.record.id != id);
+    is_refused.then(|| {
+        format!(
+            "{QUORUM_RULE}, and too few of them would remain without {}; start it, or {OVERRIDE_REMEDY}",
+            cluster.get_node_name(id)
+        )
+    })
+}
+
+/// Call it at the end of a recovery. If the lost history has deleted most witnesses of the backup, their quorum or an
+/// operator had agreed to that.
+pub fn replace_deleted_witnesses(cluster: &mut ClusterState) {
+    let has_abandoned_node =
+        cluster.record.history.recovery.is_some_and(|recovery| recovery.has_abandoned_node);
+    if !has_abandoned_node && lacks_quorum(cluster, |_| true) {
+        reset_witnesses(cluster);
+    }
+}
+
+fn describe_missing_witnesses(cluster: &ClusterState) -> Option<String> {
+    let mut missing = list_missing_witnesses(cluster)?;
+    // `--assume-current` would also end the wait of a recovery.
+    let remedy = match cluster.record.history.has_unheard_nodes() {
+        true => "end the recovery of the store with `voldrain replace node` for each disk that is lost",
+        false => OVERRIDE_REMEDY,
+    };
+    if has_abandoned_quorum(cluster) {
+        return Some(format!("{QUORUM_RULE}, and too many of them were deleted or declared lost; {remedy}"));
+    }
+    missing.retain(|id| cluster.nodes.contains_key(id));
+    missing.sort_by_key(|id| cluster.get_node_name(*id));
+    let names = cluster.abbreviate_node_names(missing.into_iter());
+    Some(format!("{QUORUM_RULE}, and {names} are offline or cannot save; start them, or {remedy}"))
 }
 
 /// Returns why a change of `volume` waits, unless the quorum is about to save it.
 pub fn describe_quorum_wait(cluster: &ClusterState, volume: &Volume) -> Option<String> {
-    if !cluster.witness_progress.waiting_volumes.contains(&volume.get_record().id) {
-        return None;
-    }
-    let mut missing = list_missing_witnesses(cluster)?;
-    missing.retain(|id| cluster.nodes.contains_key(id));
-    missing.sort_by_key(|id| cluster.get_node_name(*id));
-    // `--assume-current` would also end the wait of a recovery, whose end resets the witnesses.
-    let alternative = match cluster.record.history.has_unheard_nodes() {
-        true => "`voldrain replace node` for each disk that is lost",
-        false => "`voldrain recover store --assume-current` to continue without them",
-    };
-    Some(format!(
-        "a replica becomes required, and min_copies is lowered, only once half of the nodes have saved that change, and \
-         {} are offline or cannot save; start them, or run {alternative}",
-        cluster.abbreviate_node_names(missing.into_iter())
-    ))
+    let is_waiting = cluster.witness_progress.waiting_volumes.contains(&volume.get_record().id);
+    is_waiting.then(|| describe_missing_witnesses(cluster))?
 }
 
 pub fn describe_missing_quorum(cluster: &ClusterState) -> Option<String> {
-    let volume = cluster.witness_progress.waiting_volumes.iter().find_map(|id| cluster.volumes.get(id))?;
-    let cause = describe_quorum_wait(cluster, volume)?;
-    Some(format!("volumes such as {} wait: {cause}", volume.get_record().name))
+    let subject = match cluster.witness_progress.waiting_volumes.iter().find_map(|id| cluster.volumes.get(id))
+    {
+        Some(volume) => format!("volumes such as {} wait", volume.get_record().name),
+        None if has_abandoned_quorum(cluster) && !cluster.record.history.has_unheard_nodes() => {
+            "the next failure of a node can stall its volumes".to_owned()
+        }
+        None => return None,
+    };
+    Some(format!("{subject}: {}", describe_missing_witnesses(cluster)?))
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use voldrain_api::{self as api, NodeState, Role};
+use voldrain_api::{self as api, ErrorKind, NodeState, Role};
 use voldrain_reconciler::Command;
 use voldrain_types::ReplicaCondition;
 
@@ -47,6 +47,10 @@ impl Model {
 
 fn build_evacuation(indexes: std::ops::Range<usize>) -> Command {
     Command::Evacuate(api::EvacuateRequest { nodes: indexes.map(get_name).collect(), cancel: false })
+}
+
+fn build_deletion(index: usize) -> Command {
+    Command::RemoveNode { node: get_name(index), force: false }
 }
 
 fn create_settled_cluster(node_count: usize) -> Model {
@@ -193,7 +197,7 @@ fn lower_min_copies_waits_for_a_quorum() {
 
 #[test]
 fn node_that_is_given_up_does_not_shrink_the_quorum() {
-    for command in [build_replacement(3), Command::RemoveNode { node: get_name(3), force: false }] {
+    for command in [build_replacement(3), build_deletion(3)] {
         let mut model = create_settled_cluster(4);
         kill_nodes(&mut model, [0, 1, 3]);
         model.run_for(Duration::from_secs(40));
@@ -215,7 +219,7 @@ fn restored_store_needs_no_witness_that_was_deleted_since_the_backup() {
     kill_nodes(&mut model, 4..9);
     model.run_for(Duration::from_secs(40));
     for index in 4..9 {
-        model.execute(Command::RemoveNode { node: get_name(index), force: false }).unwrap();
+        model.execute(build_deletion(index)).unwrap();
     }
     model.run_for(Duration::from_secs(1));
     model.store = backup;
@@ -246,13 +250,92 @@ fn cluster_that_has_deleted_most_of_its_witnesses_gets_new_ones() {
     let mut model = create_settled_cluster(9);
     kill_nodes(&mut model, 4..9);
     model.run_for(Duration::from_secs(40));
-    for index in 4..9 {
-        model.execute(Command::RemoveNode { node: get_name(index), force: false }).unwrap();
-        model.run_for(Duration::from_secs(1));
-    }
+    (4..8).for_each(|index| _ = model.execute(build_deletion(index)).unwrap());
+    let error = model.execute(build_deletion(8)).unwrap_err();
+    assert!(error.kind == ErrorKind::Unsafe && error.message.contains(REMEDY), "{error}");
+    model.assume_store_current();
+    model.execute(build_deletion(8)).unwrap();
+    model.start_cold_controller(&[]);
+    model.run_for(Duration::from_secs(10));
+    assert!(!has_warning(&model, REMEDY));
     kill_nodes(&mut model, 0..2);
     model.run_for(LONG_TIME);
     assert!(model.has_dropped_nodes_0_and_1());
+}
+
+#[test]
+fn cluster_without_volumes_deletes_most_of_its_witnesses_without_consent() {
+    let mut model = Model::new(9, 9);
+    kill_nodes(&mut model, 4..9);
+    model.run_for(Duration::from_secs(40));
+    (4..9).for_each(|index| _ = model.execute(build_deletion(index)).unwrap());
+    model.run_for(Duration::from_secs(1));
+    model.create_volume(&[2, 0, 1]);
+    kill_nodes(&mut model, 0..2);
+    model.run_for(LONG_TIME);
+    assert!(model.has_dropped_nodes_0_and_1());
+}
+
+#[test]
+fn loss_of_most_witnesses_is_reported_before_a_volume_waits() {
+    let mut model = create_settled_cluster(9);
+    kill_nodes(&mut model, 4..9);
+    model.run_for(Duration::from_secs(40));
+    model.execute(build_deletion(4)).unwrap();
+    (5..9).for_each(|index| _ = model.execute(build_replacement(index)).unwrap());
+    for _ in 0..2 {
+        model.run_for(Duration::from_secs(10));
+        assert!(has_warning(&model, REMEDY) && !has_warning(&model, "removed node"));
+        model.restart_controller();
+    }
+    model.run_for(Duration::from_secs(10));
+    model.assume_store_current();
+    kill_nodes(&mut model, 0..2);
+    model.run_for(LONG_TIME);
+    assert!(model.has_dropped_nodes_0_and_1() && !has_warning(&model, REMEDY));
+}
+
+/// Cuts off all of nine nodes but 2 and 3, and calls `give_up_nodes`. If the volume then continues, rolls the store back
+/// while those two are absent, and lets the others return.
+fn check_rollback_beside_abandoned_witnesses(give_up_nodes: impl Fn(&mut Model)) {
+    let mut model = create_settled_cluster(9);
+    let (backup, epoch) = (model.store.clone(), model.get_volume().epoch);
+    let cut_off_nodes = Vec::from_iter((0..2).chain(4..9));
+    kill_nodes(&mut model, cut_off_nodes.clone());
+    model.run_for(Duration::from_secs(40));
+    give_up_nodes(&mut model);
+    model.run_for(LONG_TIME);
+    if model.get_volume().ready {
+        model.restart_on_store(backup, &[], &cut_off_nodes);
+        return model.assert_volume_waits(epoch, "node-2, node-3");
+    }
+    assert!(model.get_volume().message.unwrap().contains(REMEDY) && has_warning(&model, REMEDY));
+    model.assume_store_current();
+    model.wait_until("the volume continues", |model| model.get_volume().ready);
+}
+
+#[test]
+fn rollback_to_before_the_removal_of_most_witnesses_serves_no_stale_data() {
+    for build_command in [build_deletion, build_replacement] {
+        check_rollback_beside_abandoned_witnesses(|model| {
+            (4..8).for_each(|index| _ = model.execute(build_command(index)).unwrap());
+            // A refusal is safe too.
+            _ = model.execute(build_command(8));
+        });
+    }
+}
+
+#[test]
+fn rollback_to_before_a_recovery_without_most_witnesses_serves_no_stale_data() {
+    check_rollback_beside_abandoned_witnesses(|model| {
+        let request = api::RecoverStoreRequest { accept_rollback: true, ..Default::default() };
+        model.execute(Command::RecoverStore(request)).unwrap();
+        model.run_for(Duration::from_secs(40));
+        for index in (0..2).chain(4..9) {
+            let request = api::ReplaceNodeRequest { accept_data_loss: true, powered_off: true };
+            model.execute(Command::ReplaceNode { node: get_name(index), request }).unwrap();
+        }
+    });
 }
 
 #[test]
