@@ -8,8 +8,8 @@
 **Wrong guess.** That no reader can fix it. Another replica can tell, and XXH3 of today's data detects every later fault.
 
 **Fix.** A scan says whether a block matched only the CRC. Such a copy is installed once two members agree on it, and the install gives it
-XXH3. A block that is disputed without such a pair counts as corrupt. A host's read of a block whose checksum is a CRC residue goes through
-that repair first. `verify` queues the repair of all other blocks of 0.2.0.
+XXH3. A block that is disputed without such a pair counts as corrupt. `verify` queues that repair for all blocks
+of 0.2.0. A host's read of a block whose checksum is a CRC residue went through it too, which was [a bug](bug-misplaced-block-certified-without-vote.md).
 
 **Rejected.** Rewriting checksums locally at the start: it certifies a block that is already wrong, and a rebuild would then outvote the intact one.
 
@@ -36,11 +36,9 @@ confirmed: the stored 32 bits fit both blocks.
 
 A replica that is rebuilt from such a block alone gets XXH3 for it, and votes with its source against an intact replica that returns. Waiting for the absent replica would stop every rebuild of 0.2.0's data after the loss of two replicas. The other fix is a third kind of checksum for unconfirmed copies, in the log, the leaves and the scans. It was not attempted.
 
-A read of a block with the usual seed still goes through the repair, which gives it XXH3 also without a second vote. So one read in mid wave keeps a misplaced block wrong (`recheck13-read-in-wave-certifies-misplaced-block`, by a model that rechecked these fixes). Such a read also waits about 6 s for a hung voter. Treating those blocks like the others would end both, but would leave them uncompared beside members of older releases. There was no time for a fix that keeps both, and `block_that_was_read_without_a_second_vote_is_compared_once_the_other_replicas_return` is expected to fail.
-
-**Cost.** The first `verify` rewrites the data of 0.2.0, at background priority. Until then a copy of it reads two sources, one range at a time, the first
-read of a block that ends with its CRC-32C waits for a repair, and every other read takes two replicas. In one run of a debug build on tmpfs, with 16 reads of 4 KiB in flight, the median was 0.80 ms before `verify` and 0.48 ms after it. Three tagged fields in scans and log summaries.
+**Cost.** The first `verify` rewrites the data of 0.2.0, at background priority. Until then a copy of it reads two sources, one range at a time,
+and every read takes two replicas. In one run of a debug build on tmpfs, with 16 reads of 4 KiB in flight, the median was 0.80 ms before `verify` and 0.48 ms after it. Three tagged fields in scans and log summaries.
 
 **Tests.** `replication/tests/replicators/misplaced_blocks.rs`, of which `single_replica_detects_a_block_that_is_misplaced_before_a_verification` and
 `replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy` are expected to
-fail, and `misplaced_block_with_its_own_checksum_is_corrupt_if_release_0_2_0_wrote_the_original`. On the real programs, a misplaced block with another seed was returned by 0.3.0 and repaired by this release.
+fail, and `misplaced_block_with_its_own_checksum_needs_a_comparison_if_release_0_2_0_wrote_the_original`. On the real programs, a misplaced block with another seed was returned by 0.3.0 and repaired by this release.

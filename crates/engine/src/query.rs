@@ -19,7 +19,7 @@ use crate::admission::Admission;
 use crate::changes::ChangeMap;
 use crate::context::Context;
 use crate::devices::{Devices, LoadedPage, PageKey, Pins, Waiter};
-use crate::format::checksum::{ChecksumMatch, compute_data_checksum, match_data_checksum};
+use crate::format::checksum::{compute_data_checksum, match_data_checksum};
 use crate::format::{Address, get_length};
 use crate::io::{Io, Lane, Purpose};
 use crate::map::MapId;
@@ -263,8 +263,10 @@ impl Query {
                 .cache
                 .get_block(self.map, piece.blocks.start, piece.stamp, checksum)
                 .filter(|_| self.kind.is_immediate());
-            if let Some(data) = cached.filter(|data| may_be_weak && compute_data_checksum(data) != checksum) {
-                self.weak_blocks.push(piece.describe_weak_block(data));
+            if let Some(data) = cached.filter(|_| may_be_weak)
+                && let Some(result) = match_data_checksum(data, checksum)
+            {
+                self.weak_blocks.extend(piece.describe_weak_block(data, result));
             }
             if let Some(data) = cached.or_else(|| devices.get_unwritten_block(address)) {
                 piece.source = Source::Memory(data.clone());
@@ -279,35 +281,29 @@ impl Query {
         addresses
     }
 
-    /// Returns whether all the data that was read has its checksum. A read also fails a block that cannot be told from
-    /// other blocks, so that a repair compares it with other replicas.
+    /// Returns whether all the data that was read has its checksum.
     fn check_data(&mut self, context: &mut Context, pieces: &[Piece]) -> bool {
-        let (mut is_intact, is_read) = (true, matches!(self.kind, QueryKind::Read));
+        let mut is_intact = true;
         for piece in pieces {
             let Source::Stored { address, checksum } = piece.source else { continue };
             let data = find_fetched_block(&self.fetched, address);
-            let result = data.and_then(|data| match_data_checksum(data, checksum));
-            if let Some(data) = data.filter(|_| result.is_some_and(|result| result != ChecksumMatch::Xxh3)) {
-                self.weak_blocks.push(piece.describe_weak_block(data));
+            let Some((data, result)) = data.zip(data.and_then(|data| match_data_checksum(data, checksum)))
+            else {
+                self.failed_versions.insert((address, piece.stamp, checksum));
+                if data.is_some() {
+                    self.mismatched_versions.insert((piece.blocks.start, piece.stamp));
+                }
+                is_intact = false;
+                continue;
+            };
+            if let Some(weak) = piece.describe_weak_block(data, result) {
+                self.weak_blocks.push(weak);
                 if let Some(replica) = context.replicas.get_replica_mut(self.replica) {
                     replica.has_weak_checksums = true;
                 }
             }
-            match (data, result) {
-                (Some(data), Some(ChecksumMatch::Xxh3 | ChecksumMatch::Crc32c))
-                    if self.kind.is_immediate() =>
-                {
-                    let cache = &mut context.devices.cache;
-                    cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
-                }
-                (Some(_), Some(_)) if !is_read => {}
-                _ => {
-                    self.failed_versions.insert((address, piece.stamp, checksum));
-                    if data.is_some() && result.is_none() {
-                        self.mismatched_versions.insert((piece.blocks.start, piece.stamp));
-                    }
-                    is_intact = false;
-                }
+            if self.kind.is_immediate() {
+                context.devices.cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
             }
         }
         is_intact

@@ -288,6 +288,7 @@ impl Volume {
         for block in &verification.disputed_blocks {
             self.replica.has_status_change |= self.catch_up.request_repair(*block..*block + 1);
         }
+        self.catch_up.note_disputed_blocks(&verification.disputed_blocks);
         if let Some(result) = result
             && let Some(verification) = self.verification.take()
         {

@@ -56,6 +56,8 @@ struct Cluster {
     stalled_index: Option<usize>,
     /// Replies lack the fields that release 0.2.0 does not know.
     has_old_sources: bool,
+    /// These nodes refuse the scans that would return data, as with a disk that has just hung.
+    refusing_indexes: Vec<usize>,
     /// The links to node 1, if they have a finite bandwidth.
     slow_link: Option<SlowLink>,
     responses: Vec<HostResponse>,
@@ -189,6 +191,7 @@ impl Cluster {
             isolated_index: None,
             stalled_index: None,
             has_old_sources: false,
+            refusing_indexes: Vec::new(),
             slow_link: None,
             responses: Vec::new(),
             verify_reports: Vec::new(),
@@ -277,6 +280,13 @@ impl Cluster {
                     if let (true, Reply::Scan { result: Some(scan), .. }) = (self.has_old_sources, &mut reply)
                     {
                         (scan.committed, scan.result.has_weak_checksums) = (None, None);
+                    }
+                    if let (true, Reply::Scan { result, .. }) =
+                        (self.refusing_indexes.contains(&index), &mut reply)
+                    {
+                        result.take_if(|scan| {
+                            scan.result.extents.iter().any(|extent| extent.get_data_length() > 0)
+                        });
                     }
                     if let Reply::Session { body: SessionReply::Opened(summary), .. } = &mut reply {
                         summary.serves_immediate_scans &= !self.has_old_sources;

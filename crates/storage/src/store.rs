@@ -55,6 +55,8 @@ pub struct WeakBlock {
     pub stamp: SequenceNumber,
     /// What `ScanMode::Hashes` returns for the data that was read.
     pub hash: u32,
+    /// Its checksum is that of every block that ends with its own CRC-32C of the usual seed.
+    pub has_crc_residue: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,8 +149,8 @@ pub trait ReplicaStore {
     /// restarts, until they are written or installed by a repair.
     fn find_lost_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>>;
 
-    /// Whether a read or scan of this run has met a block with the checksum of release 0.2.0. A read may have failed
-    /// such a block although it is intact. A scan returns it, and an `Install` replaces its checksum.
+    /// Whether a read or scan of this run has met a block with the checksum of release 0.2.0. An `Install` replaces
+    /// that checksum.
     fn has_weak_checksums(&self, replica: ReplicaId) -> bool;
 
     /// Creates an empty replica.

@@ -99,7 +99,7 @@ fn lost_overwrite_of_a_block_with_its_own_checksum_is_corrupt() {
 }
 
 #[test]
-fn misplaced_block_with_its_own_checksum_is_corrupt_if_release_0_2_0_wrote_the_original() {
+fn misplaced_block_with_its_own_checksum_needs_a_comparison_if_release_0_2_0_wrote_the_original() {
     let (disk, mut store) = create_store(1);
     let block = build_checksummed_block(1);
     commit_operation(&mut store, REPLICA, Operation::Write { first_block: 0, data: block.repeat(4).into() });
@@ -110,7 +110,19 @@ fn misplaced_block_with_its_own_checksum_is_corrupt_if_release_0_2_0_wrote_the_o
     write_checkpoint(&mut store);
     let location = store.locate_block(REPLICA, 0).unwrap().data;
     overwrite_file(&disk, &location.file_name, location.offset, &build_checksummed_block(2));
-    assert!(read_blocks(&mut store, REPLICA, 0..1) == Err(vec![0]), "another block passed the checksum");
+    // The second read finds the blocks in the cache.
+    for _ in 0..2 {
+        store.start_read(0, REPLICA, 0..2);
+        let weak_blocks = run_until_idle(&mut store).into_iter().find_map(|event| match event {
+            StoreEvent::ReadFinished { weak_blocks, .. } => Some(weak_blocks),
+            _ => None,
+        });
+        let Some([misplaced, intact]) = weak_blocks.as_deref() else {
+            panic!("another block passed the checksum")
+        };
+        assert!(misplaced.has_crc_residue && intact.has_crc_residue);
+        assert_ne!(misplaced.hash, intact.hash);
+    }
 }
 
 #[test]

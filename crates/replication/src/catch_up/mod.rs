@@ -70,6 +70,8 @@ pub(crate) struct CatchUp {
     weak_ranges: VecDeque<Range<u64>>,
     /// The first of `repairs` is from `weak_ranges`.
     is_upgrading_checksums: bool,
+    /// The queued blocks that are readable here, but differ on another replica or are corrupt there.
+    disputed_blocks: BTreeSet<u64>,
     is_backfilling: bool,
     /// What a backfill has yet to copy. It is no gap, because the delta stays complete and required
     /// meanwhile. A restart continues at `ReplicaState::backfilled_block_count`.
@@ -94,6 +96,27 @@ impl CatchUp {
         {
             *last = last.start.min(blocks.start)..last.end.max(blocks.end);
         }
+    }
+
+    /// Like `request_checksum_upgrade`, but drops `block` if the queue is full.
+    pub fn offer_checksum_upgrade(&mut self, block: u64) {
+        push_range(&mut self.weak_ranges, &(block..block + 1), MAX_REPAIR_COUNT);
+    }
+
+    /// Makes the queued repairs of `blocks` wait for a second vote.
+    pub fn note_disputed_blocks(&mut self, blocks: &[u64]) {
+        for &block in blocks {
+            if self.is_repairing(&(block..block + 1)) {
+                self.disputed_blocks.insert(block);
+            }
+        }
+    }
+
+    /// Removes the blocks below `next_block` from the first of `repairs`.
+    fn finish_repair(&mut self, next_block: u64) {
+        let first_block = self.repairs.front().map_or(next_block, |blocks| blocks.start);
+        self.disputed_blocks.retain(|block| !(first_block..next_block).contains(block));
+        advance_first_range(&mut self.repairs, next_block);
     }
 
     /// Whether `weak_ranges` has blocks and need not wait. A full replica that cannot vote may have the intact copy.
@@ -233,7 +256,7 @@ impl CatchUp {
             *sources = SourceHistory::default();
             self.lost_blocks.push(first_block);
             self.repairs_suppressed_until = context.now + REPAIR_SUPPRESSION_DURATION;
-            advance_first_range(&mut self.repairs, first_block + 1);
+            self.finish_repair(first_block + 1);
             return None;
         }
         let get_rank = |member: &Member| {
@@ -329,6 +352,7 @@ impl CatchUp {
                 let blocks = corrupt_block.map_or(self.repairs[0].clone(), |block| block..block + 1);
                 let range_count = self.repairs.len();
                 advance_first_range(&mut self.repairs, blocks.end);
+                self.disputed_blocks.extend(corrupt_block.filter(|_| self.is_upgrading_checksums));
                 match self.is_upgrading_checksums && corrupt_block.is_none() {
                     true => self.request_checksum_upgrade(blocks),
                     // `request_repair` has accepted these blocks, so they must stay queued.
@@ -396,9 +420,14 @@ impl CatchUp {
             reply.result.has_weak_checksums == Some(true)
                 || (matches!(copy.task, Task::Repair { .. }) && context.store.has_weak_checksums(replica.id))
         });
+        // Otherwise the install would give a block that may be misplaced a checksum that no read compares.
+        let is_readable = matches!(copy.task, Task::Repair { .. })
+            && (self.is_upgrading_checksums
+                || self.disputed_blocks.range(copy.blocks.clone()).next().is_some());
         let Some((result, progress)) =
             reply.filter(|_| is_in_history && !is_unproven).and_then(|mut reply| {
-                let is_confirmed = !is_weak || sources.confirm_result(record, &copy, &mut reply.result);
+                let is_confirmed =
+                    !is_weak || sources.confirm_result(record, &copy, &mut reply.result, is_readable);
                 is_confirmed.then(|| copy.accept_reply(sources, record, reply))?
             })
         else {
@@ -437,7 +466,7 @@ impl CatchUp {
                     context.statistics.repaired_block_count += result.next_block - copy.blocks.start;
                 }
                 let range_count = self.repairs.len();
-                advance_first_range(&mut self.repairs, result.next_block);
+                self.finish_repair(result.next_block);
                 self.is_upgrading_checksums &= self.repairs.len() == range_count;
             }
             Task::Backfill { .. } => {

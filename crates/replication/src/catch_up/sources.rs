@@ -49,12 +49,13 @@ impl SourceHistory {
     }
 
     /// Reduces `result` to what two sources agree on, if its checksums are weak. Returns false if another in-sync member
-    /// must be asked first.
+    /// must be asked first. If the destination's copy `is_readable`, a member that is absent or has failed must vote too.
     pub fn confirm_result(
         &mut self,
         record: &VolumeRecord,
         copy: &PendingCopy,
         result: &mut ScanResult,
+        is_readable: bool,
     ) -> bool {
         let is_compared = self.votes.compare_result(copy.source, copy.blocks.start, result);
         let is_untried_voter = |member: &Member| {
@@ -63,7 +64,19 @@ impl SourceHistory {
                 && (member.replica != copy.destination || matches!(copy.task, Task::Repair { .. }))
                 && (!self.has_failed(member.replica) || self.unconfirmed_sources.contains(&member.replica))
         };
-        let is_confirmed = is_compared || !record.members.iter().any(is_untried_voter);
+        let needs_vote = is_readable
+            && match copy.source == copy.destination {
+                true => result.has_weak_checksums == Some(true),
+                false => !self.corrupt_blocks.contains(&(copy.destination, copy.blocks.start)),
+            };
+        let is_awaited_voter = |member: &Member| {
+            needs_vote
+                && member.is_full()
+                && member.replica != copy.source
+                && !self.lacks_write(member, copy.blocks.start, SequenceNumber::default())
+        };
+        let is_confirmed = is_compared
+            || !record.members.iter().any(|member| is_untried_voter(member) || is_awaited_voter(member));
         self.unconfirmed_sources.retain(|source| *source != copy.source);
         self.unconfirmed_sources.extend((!is_confirmed).then_some(copy.source));
         is_confirmed

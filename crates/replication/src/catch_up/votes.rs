@@ -27,6 +27,10 @@ fn find_write(result: &ScanResult, block: u64, stamp: SequenceNumber) -> Option<
     iter_data_blocks(extent).nth((block - extent.blocks.start) as usize).map(|(_, data)| data)
 }
 
+fn is_corrupt(result: &ScanResult, block: u64) -> bool {
+    result.find_extent(block).is_some_and(|extent| extent.content == ExtentContent::Corrupt)
+}
+
 /// Ends `result` before `end`.
 fn truncate_result(result: &mut ScanResult, end: u64) {
     result.next_block = end;
@@ -41,7 +45,7 @@ fn truncate_result(result: &mut ScanResult, end: u64) {
 
 impl Votes {
     /// Records `result`, and reduces it to the prefix that another source confirms. A disputed block ends that prefix as
-    /// `Corrupt`. Returns false if no other source has answered yet.
+    /// `Corrupt`. Returns false if no other source has voted on `first_block` yet. A corrupt copy is no vote, and needs none.
     pub fn compare_result(&mut self, source: ReplicaId, first_block: u64, result: &mut ScanResult) -> bool {
         if self.first_block != first_block {
             *self = Self { first_block, results: Vec::new() };
@@ -49,8 +53,17 @@ impl Votes {
         self.results.retain(|(voter, _)| *voter != source);
         self.results.push((source, result.clone()));
         let others = &self.results[..self.results.len() - 1];
-        let Some(end) = others.iter().map(|(_, other)| other.next_block).max() else { return false };
+        let Some(end) = others.iter().map(|(_, other)| other.next_block).max() else {
+            return is_corrupt(result, first_block);
+        };
         truncate_result(result, end.min(result.next_block));
+        let has_vote = |block: u64| {
+            others.iter().any(|(_, other)| block < other.next_block && !is_corrupt(other, block))
+        };
+        let unconfirmed_block = (result.extents.iter().flat_map(iter_data_blocks))
+            .map(|(block, _)| block)
+            .find(|block| *block != first_block && !has_vote(*block));
+        unconfirmed_block.into_iter().for_each(|block| truncate_result(result, block));
         let disputed = result.extents.iter().find_map(|extent| {
             let is_disputed = |(block, data): &(u64, &[u8])| {
                 let mut copies =
@@ -65,6 +78,6 @@ impl Votes {
             result.next_block = block + 1;
             result.extents.push(Extent { blocks: block..block + 1, stamp, content: ExtentContent::Corrupt });
         }
-        true
+        has_vote(first_block) || is_corrupt(result, first_block)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! All blocks that end with their own CRC of one seed have the same CRC-32C, and no block shows whether it is one of them.
 //! So only another replica can tell that the disk has returned a misplaced block. The members are asked for hashes one at a
-//! time, until each block has a vote or no member is left.
+//! time, until each block has a vote or no member is left. The block keeps its checksum, so the next read compares it again.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ const LATE_VOTER_DURATION: Duration = Duration::from_secs(30);
 
 pub(super) struct ReadComparison {
     pub data: Bytes,
+    /// The index of the block at the start of `data`.
+    first_block: u64,
     /// The blocks of `data` that have no vote yet, ascending.
     weak_blocks: Vec<WeakBlock>,
     /// The last committed entry when the read started.
@@ -42,9 +44,16 @@ pub(super) enum Objection {
 }
 
 impl ReadComparison {
-    pub fn new(data: Bytes, weak_blocks: Vec<WeakBlock>, committed: SequenceNumber, now: Timestamp) -> Self {
+    pub fn new(
+        data: Bytes,
+        first_block: u64,
+        weak_blocks: Vec<WeakBlock>,
+        committed: SequenceNumber,
+        now: Timestamp,
+    ) -> Self {
         Self {
             data,
+            first_block,
             weak_blocks,
             committed,
             asked_nodes: Vec::new(),
@@ -56,18 +65,28 @@ impl ReadComparison {
     /// Removes the blocks that `reply` confirms. A block that is corrupt on the member gets no vote.
     pub fn count_votes(&mut self, reply: &ScanReply) -> Option<Objection> {
         let (mut disputed_blocks, mut is_overwritten) = (Vec::new(), false);
+        let previous_count = self.weak_blocks.len();
         self.weak_blocks.retain(|weak| {
             let Some(extent) = reply.result.find_extent(weak.block) else { return true };
             is_overwritten |= extent.stamp > weak.stamp.max(self.committed);
-            let hash = match &extent.content {
-                ExtentContent::Checksums(hashes) if extent.stamp == weak.stamp => {
-                    hashes.get((weak.block - extent.blocks.start) as usize)
-                }
-                _ => None,
+            let index = (weak.block - extent.blocks.start) as usize;
+            let is_equal = match &extent.content {
+                _ if extent.stamp != weak.stamp => None,
+                ExtentContent::Checksums(hashes) => hashes.get(index).map(|hash| *hash == weak.hash),
+                ExtentContent::Data(data) => data.chunks(BLOCK_SIZE).nth(index).map(|copy| {
+                    self.data.chunks(BLOCK_SIZE).nth((weak.block - self.first_block) as usize) == Some(copy)
+                }),
+                ExtentContent::Zeros | ExtentContent::Corrupt => None,
             };
-            disputed_blocks.extend(hash.filter(|hash| **hash != weak.hash).map(|_| weak.block));
-            hash.is_none()
+            disputed_blocks.extend((is_equal == Some(false)).then_some(weak.block));
+            is_equal.is_none()
         });
+        // The member may be asked again for the blocks that its reply has left out.
+        if self.weak_blocks.len() < previous_count
+            && self.weak_blocks.last().is_some_and(|weak| weak.block >= reply.result.next_block)
+        {
+            self.asked_nodes.pop();
+        }
         match disputed_blocks.is_empty() {
             true => is_overwritten.then_some(Objection::Overwritten),
             false => Some(Objection::Disputed(disputed_blocks)),
@@ -98,11 +117,12 @@ impl Target {
         let Some((first, last)) = comparison.weak_blocks.first().zip(comparison.weak_blocks.last()) else {
             return false;
         };
-        // An older release would pace the scan as background work.
+        // An older release paces the scan as background work, so it is asked only for a block that is known to be ambiguous.
+        let has_crc_residue = comparison.weak_blocks.iter().any(|weak| weak.has_crc_residue);
         let voters = self.members.iter().filter(|member| {
             member.record.role == Role::InSync
                 && member.record.node != env.context.node
-                && member.serves_immediate_scans
+                && (member.serves_immediate_scans || has_crc_residue)
                 && !comparison.asked_nodes.contains(&member.record.node)
         });
         let mut voters = Vec::from_iter(voters);
@@ -110,18 +130,19 @@ impl Target {
         voters.rotate_left(rotation);
         let get_rank = |member: &&MemberState| {
             let late_at = member.late_vote_at.filter(|time| env.context.now < *time + LATE_VOTER_DURATION);
-            (late_at, env.context.links.is_peer_degraded(member.record.node, member.record.disk))
+            let is_degraded = env.context.links.is_peer_degraded(member.record.node, member.record.disk);
+            (late_at, is_degraded, !member.serves_immediate_scans)
         };
-        let Some(voter) = voters.into_iter().min_by_key(get_rank).map(|member| &member.record) else {
-            return false;
-        };
+        let Some(voter) = voters.into_iter().min_by_key(get_rank) else { return false };
+        // Release 0.2.0 computes no hashes.
+        let (prefers_hashes, voter) = (voter.serves_immediate_scans, &voter.record);
         let scan = ScanRequest {
             blocks: first.block..last.block + 1,
-            mode: ScanMode::Hashes,
+            mode: if prefers_hashes { ScanMode::Hashes } else { ScanMode::Contents },
             known_committed: self.log.committed,
             max_bytes: (last.block + 1 - first.block) as u32 * BLOCK_SIZE as u32,
             accepts_holes: false,
-            prefers_hashes: true,
+            prefers_hashes,
             is_deferrable: false,
             is_immediate: true,
         };

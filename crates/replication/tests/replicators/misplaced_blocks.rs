@@ -361,9 +361,7 @@ fn replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_int
     assert!(result != Some(Ok(build_seeded_block(6))), "the rebuilt replica has voted for its source");
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the read has certified the misplaced block")]
 fn block_that_was_read_without_a_second_vote_is_compared_once_the_other_replicas_return() {
     let mut cluster = start_upgraded_cluster(3, build_checksummed_block);
     cluster.records[0].min_copies = 1;
@@ -373,4 +371,90 @@ fn block_that_was_read_without_a_second_vote_is_compared_once_the_other_replicas
     (1..3).for_each(|node| cluster.set_role(node, Role::InSync));
     let data = cluster.run_request(build_read(5..6)).unwrap().unwrap();
     assert!(data == build_checksummed_block(5), "the read has certified the misplaced block");
+}
+
+#[test]
+fn verification_keeps_the_weak_checksum_of_a_block_until_another_replica_has_voted() {
+    for node in 0..3 {
+        let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+        cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
+        cluster.refusing_indexes = (0..3).filter(|index| *index != node).collect();
+        cluster.verify_volume();
+        cluster.refusing_indexes.clear();
+        cluster.run_for(5000 * MILLISECOND);
+        cluster.write_back();
+        cluster.move_target(node as u32, None);
+        let disk_read_count = |cluster: &Cluster, index: usize| {
+            cluster.replicators[index].get_store().get_statistics().disk_read_count
+        };
+        let result = cluster.run_request(build_read(0..BLOCK_COUNT));
+        assert!(result == Some(Ok(build_data(build_seeded_block))), "node {node} has certified its block");
+        assert!(
+            (0..3).all(|index| index == node || disk_read_count(&cluster, index) == 0),
+            "weak checksums remain"
+        );
+    }
+}
+
+#[test]
+fn disputed_block_is_not_returned_while_its_repair_has_no_second_vote() {
+    let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+    cluster.overwrite_stored_block(0, 5, &build_seeded_block(6));
+    cluster.refusing_indexes = vec![1, 2];
+    assert!(cluster.run_request(build_read(5..6)).is_none(), "the repair has certified the disputed block");
+    cluster.refusing_indexes.clear();
+    cluster.run_for(900 * MILLISECOND);
+    assert!(cluster.responses.pop().map(|response| response.result) == Some(Ok(build_seeded_block(5))));
+}
+
+#[test]
+fn corrupt_copy_does_not_confirm_a_misplaced_block() {
+    for (misplaced_node, corrupt_node) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+        cluster.overwrite_stored_block(misplaced_node, 5, &build_seeded_block(6));
+        cluster.corrupt_block(corrupt_node, 5);
+        cluster.verify_volume();
+        for node in 0..3 {
+            cluster.move_target(node, None);
+            assert!(
+                cluster.run_request(build_read(5..6)) == Some(Err(HostError::UnrecoverableRead)),
+                "node {node} has accepted one vote: node {misplaced_node} has the misplaced block, and node {corrupt_node} the corrupt one"
+            );
+            assert!(cluster.run_request(build_read(6..7)) == Some(Ok(build_seeded_block(6))));
+        }
+    }
+}
+
+#[test]
+fn block_with_a_crc_residue_is_compared_with_the_replicas_of_an_older_release() {
+    let mut cluster = start_upgraded_cluster(3, build_checksummed_block);
+    cluster.has_old_sources = true;
+    cluster.move_target(0, None);
+    cluster.overwrite_stored_block(0, BLOCK_COUNT - 1, &build_checksummed_block(6));
+    let result = cluster.run_request(build_read(1..BLOCK_COUNT));
+    assert!(
+        result == Some(Ok(build_data(build_checksummed_block).slice(BLOCK_SIZE..))),
+        "the read had no vote"
+    );
+}
+
+#[test]
+fn read_of_a_block_with_a_crc_residue_asks_another_member_if_the_disk_of_the_first_is_late() {
+    for node in 1..3 {
+        let mut cluster = start_upgraded_cluster(3, build_checksummed_block);
+        cluster.stalled_index = Some(node);
+        assert!(
+            cluster.run_request(READ) == Some(Ok(build_checksummed_block(0))),
+            "the read waits for node {node}"
+        );
+    }
+}
+
+#[test]
+fn single_replica_detects_a_block_with_a_crc_residue_that_is_misplaced_after_its_first_read() {
+    let mut cluster = start_upgraded_cluster(1, build_checksummed_block);
+    assert!(cluster.run_request(build_read(5..6)) == Some(Ok(build_checksummed_block(5))));
+    cluster.write_back();
+    cluster.overwrite_stored_block(0, 5, &build_checksummed_block(6));
+    assert!(cluster.run_request(build_read(5..6)) == Some(Err(HostError::UnrecoverableRead)));
 }

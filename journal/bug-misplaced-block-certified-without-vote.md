@@ -1,0 +1,25 @@
+# A misplaced block of 0.2.0 got a new checksum without a second vote
+
+**Found** by a model that rechecked [the fix for misplaced blocks](bug-crc-32c-accepts-misplaced-block.md): `recheck13-read-in-wave-certifies-misplaced-block`.
+After one read in mid wave, or beside two hung disks, a healthy volume kept returning block 1 for block 0.
+
+**Cause.** A read of a block with a CRC residue went through the repair. The repair accepted the replica's own copy once no in-sync member was left to ask,
+and installing it gave it XXH3, which no read compares.
+
+**Found beside it,** with tests that failed:
+
+- The rewrite after `verify`, and the repair of a disputed block, accepted their own copy too if the other members refused the scan.
+- A corrupt copy counted as a vote. Beside one corrupt and one misplaced copy, the misplaced one replaced the intact one.
+
+**Fix.** A block with a residue is read like any other block of 0.2.0: compared, and not rewritten. Its rewrite is only queued. So that it is still compared
+in a mixed cluster, a member of an older release is asked for its data if no other votes. A rewrite, or the repair of a disputed block, waits for a second vote unless
+every other full member has the block corrupt or has lost its disk. Votes count for each block.
+
+**Rejected.** Making every repair wait. A block that could be read only at a later attempt must be rewritten at once, also in mid wave.
+
+**Cost.** A read of a block on which another replica has just disagreed waits if that replica then leaves, until some member can vote. While a volume's other replicas run
+an older release, each read of a block with a residue is paced until its rewrite, and not only the first.
+
+**Tests.** In `replication/tests/replicators/misplaced_blocks.rs`, these failed before: `block_that_was_read_without_a_second_vote_is_compared_once_the_other_replicas_return`,
+`verification_keeps_the_weak_checksum_of_a_block_until_another_replica_has_voted`, `disputed_block_is_not_returned_while_its_repair_has_no_second_vote`,
+`corrupt_copy_does_not_confirm_a_misplaced_block` and `read_of_a_block_with_a_crc_residue_asks_another_member_if_the_disk_of_the_first_is_late`.
