@@ -11,9 +11,9 @@ use super::{ClusterState, Node, Priority, get_disk_name};
 use crate::RecordKey;
 
 /// The time between two writes of one node's positions, unless it loses contact.
-const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(5);
-/// Lengthens that time in a large cluster, which then writes at most 20 records a second.
-const WRITE_INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
+const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(500);
+/// Lengthens that time in a large cluster, which then writes at most 100 records a second.
+const WRITE_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
 
 /// Keeps the missed positions in the record while a replica may wait for the latest disk, because the image's next run
 /// misses none. Returns whether the record has changed.
@@ -42,47 +42,59 @@ impl ClusterState {
             let is_valid = node.record.disks.has_disk(position.disk)
                 && position.generation <= node.record.disks.last_generation
                 && position.shard_index < node.record.shard_count;
-            // After a power loss, the store would otherwise miss the recorded position again.
             let is_superseded = |missed: &StorePosition| {
                 missed.is_of_store(position.disk, position.shard_index)
                     && missed.generation < position.generation
                     && node.record.store_positions.contains(missed)
             };
-            if is_valid && node.observed.statistics.missed_store_positions.iter().any(is_superseded) {
-                node.observed.next_position_write_at = self.now;
-            }
+            let supersedes_missed =
+                is_valid && node.observed.statistics.missed_store_positions.iter().any(is_superseded);
             node.observed.has_unwritten_positions |= is_valid
                 && merge_store_position(
                     self.publisher.0.store_positions.entry(position.node).or_default(),
                     position,
                 );
+            // This must not be committed after the end of a salvage, or a power loss marks the store again.
+            if supersedes_missed {
+                self.enqueue_store_positions(position.node, Priority::Urgent);
+            }
         }
     }
 
     /// Queues the records of the nodes whose positions are due. That changes no version and concerns no volume.
     pub fn write_store_positions(&mut self) {
         let interval = MIN_WRITE_INTERVAL.max(WRITE_INTERVAL_PER_NODE * self.nodes.len() as u32);
-        for id in &self.index.node_ids {
-            let node = self.nodes.0.get_mut(id).expect("indexed nodes exist");
-            if update_missed_positions(node) {
-                self.writes.enqueue(RecordKey::Node(*id), Priority::Planned);
-            }
+        // All nodes are due at the same time, so that they share transactions.
+        let next_write_at = interval * (self.now.div_duration_f64(interval) as u32 + 1);
+        for id in self.index.node_ids.clone() {
+            let node = self.nodes.0.get_mut(&id).expect("indexed nodes exist");
             let has_lost_contact = !node.is_reachable() && node.observed.was_reachable_at_position_write;
-            if !node.observed.has_unwritten_positions
-                || self.now < node.observed.next_position_write_at && !has_lost_contact
-            {
-                continue;
+            let mut is_due = node.observed.has_unwritten_positions
+                && (self.now >= node.observed.next_position_write_at || has_lost_contact);
+            if is_due {
+                node.observed.next_position_write_at = next_write_at;
+                // On a slow store the record would never be committed, for which the node's admission waits.
+                is_due = has_lost_contact || !self.writes.is_uncommitted(RecordKey::Node(id));
             }
-            node.observed.has_unwritten_positions = false;
-            node.observed.next_position_write_at = self.now + interval;
-            node.observed.was_reachable_at_position_write = node.is_reachable();
-            let record = &mut node.record;
-            for position in self.publisher.store_positions.get(id).into_iter().flatten() {
-                merge_store_position(&mut record.store_positions, *position);
+            if update_missed_positions(node) {
+                self.writes.enqueue(RecordKey::Node(id), Priority::Planned);
             }
-            record.store_positions.retain(|position| record.disks.has_disk(position.disk));
-            self.writes.enqueue(RecordKey::Node(*id), Priority::Planned);
+            if is_due {
+                self.enqueue_store_positions(id, Priority::Planned);
+            }
         }
+    }
+
+    fn enqueue_store_positions(&mut self, id: NodeId, priority: Priority) {
+        let node = self.nodes.0.get_mut(&id).expect("a node with positions exists");
+        node.observed.has_unwritten_positions = false;
+        node.observed.was_reachable_at_position_write = node.is_reachable();
+        let record = &mut node.record;
+        for position in self.publisher.store_positions.get(&id).into_iter().flatten() {
+            merge_store_position(&mut record.store_positions, *position);
+        }
+        record.store_positions.retain(|position| record.disks.has_disk(position.disk));
+        self.writes.enqueue(RecordKey::Node(id), priority);
     }
 
     /// Returns the positions that the recorded disk has lacked, and that `claim`, another copy of it, may have.

@@ -41,6 +41,7 @@ mod rollout_gate;
 mod rollout_phases;
 mod rollout_waves;
 mod saved_records;
+mod store_positions;
 mod store_rollback;
 mod takeovers;
 mod unconfirmed_volumes;
