@@ -68,6 +68,7 @@ struct FrameContent {
     data_bytes: u64,
     acknowledgements: Vec<Acknowledgement>,
     has_host_write: bool,
+    advances_position: bool,
 }
 
 impl FrameContent {
@@ -118,7 +119,8 @@ pub struct Log {
     pub recovered_frame_end: u64,
     /// The store has lacked its position, so its replicas have marks, and later frames may count towards that position.
     pub has_missed_position: bool,
-    /// The number after that of the latest durable frame with a host's write, since the log was opened.
+    /// The number after that of the latest durable frame with a host's write, since the log was opened. After a missed
+    /// position a catch-up counts too, because an idle store would otherwise miss it at each start.
     pub written_frame_end: u64,
 }
 
@@ -234,6 +236,9 @@ impl Log {
             frame.data.push(part.clone());
         }
         frame.has_host_write |= matches!(record.action, Some(Action::Append(_)));
+        frame.advances_position |= frame.has_host_write
+            || self.has_missed_position
+                && matches!(record.action, Some(Action::Skip(_) | Action::ClearLostRecords(_)));
         frame.acknowledgements.extend(acknowledgement);
         self.write_time = match acknowledgement {
             Some(_) => Some(Timestamp::ZERO),
@@ -305,7 +310,7 @@ impl Log {
     pub fn finish_write(&mut self, now: Timestamp, events: &mut VecDeque<StoreEvent>) {
         let ClosedFrame { position, mut content, .. } =
             self.closed_frames.pop_front().expect("a frame is in flight");
-        if content.has_host_write {
+        if content.advances_position {
             self.written_frame_end = position.number + 1;
         }
         let start_time = self.write_start_time.take().expect("a frame is in flight");

@@ -282,16 +282,32 @@ fn image_that_starts_repeatedly_before_it_reaches_a_leader_is_not_served() -> Ou
     check_image_waits(&mut world)
 }
 
+/// Returns a world whose single replica has just begun to serve from an image.
+fn recover_image(seed: u64) -> Result<World, Failure> {
+    let mut world = crash_single_replica(seed, seconds(7))?;
+    world.restore_disk_image(0);
+    world.start_node(0);
+    world.run_for(seconds(10))?;
+    world.allow_data_loss();
+    world.recover_volume(0)?;
+    world.wait_for_volume(|volume| volume.ready)?;
+    Ok(world)
+}
+
+fn cut_cluster_power(world: &mut World) {
+    world.kill_controller(0);
+    (0..6).for_each(|node| world.cut_power(node));
+}
+
+fn start_cluster(world: &mut World) {
+    world.start_controller(0);
+    (0..6).for_each(|node| world.start_node(node));
+}
+
 #[test]
 fn recovered_image_serves_after_a_crash_that_follows_the_recovery_at_once() -> Outcome {
     (0..10).try_for_each(|seed| {
-        let mut world = crash_single_replica(seed, seconds(7))?;
-        world.restore_disk_image(0);
-        world.start_node(0);
-        world.run_for(seconds(10))?;
-        world.allow_data_loss();
-        world.recover_volume(0)?;
-        world.wait_for_volume(|volume| volume.ready)?;
+        let mut world = recover_image(seed)?;
         // A twentieth of the heartbeat interval.
         world.run_for(Duration::from_millis(5))?;
         world.cut_power(0);
@@ -321,32 +337,65 @@ fn recovered_image_serves_after_a_power_loss_within_the_interval_of_its_position
     world.recover_volume(0)?;
     world.wait_for_volume(|volume| volume.ready)?;
     world.run_for(seconds(1))?;
-    world.kill_controller(0);
-    (0..6).for_each(|node| world.cut_power(node));
-    world.start_controller(0);
-    (0..6).for_each(|node| world.start_node(node));
+    cut_cluster_power(&mut world);
+    start_cluster(&mut world);
     world.run_for(seconds(20))?;
     assert!(world.get_volume(0).unwrap().ready, "{}", get_message(&world));
     Ok(())
 }
 
+#[test]
+fn recovered_image_serves_after_a_power_loss_of_the_cluster_that_follows_the_recovery_at_once() -> Outcome {
+    for (seed, delay_ms) in (0..).zip([0, 1, 2, 5, 10, 20, 30, 50, 75, 100, 150]) {
+        let mut world = recover_image(seed)?;
+        world.run_for(Duration::from_millis(delay_ms))?;
+        cut_cluster_power(&mut world);
+        start_cluster(&mut world);
+        world.run_for(seconds(20))?;
+        assert!(world.get_volume(0).unwrap().ready, "after {delay_ms} ms: {}", get_message(&world));
+    }
+    Ok(())
+}
+
+/// Returns a world that has lost power `delay` after writes that the restored image of node 0 lacks.
+fn restore_image_after_power_loss(seed: u64, delay: Duration) -> Result<World, Failure> {
+    let mut world = World::new(create_settings(seed));
+    world.create_volumes(&[create_shape(&[0])])?;
+    world.run_for(seconds(6))?;
+    write_blocks(&mut world, 0..8)?;
+    // Each seed writes at another offset into the interval between two writes of the positions.
+    world.run_for(seconds(1) + Duration::from_millis(100 * seed))?;
+    write_blocks(&mut world, 0..8)?;
+    world.run_for(Duration::from_millis(250))?;
+    world.copy_disk(0);
+    write_blocks(&mut world, 0..8)?;
+    world.run_for(delay)?;
+    cut_cluster_power(&mut world);
+    world.restore_disk_image(0);
+    Ok(world)
+}
+
+#[test]
+fn image_from_the_last_seconds_before_a_power_loss_of_the_cluster_is_not_served() -> Outcome {
+    (0..5).try_for_each(|seed| {
+        let mut world = restore_image_after_power_loss(seed, seconds(1))?;
+        start_cluster(&mut world);
+        check_image_waits(&mut world)
+    })
+}
+
 /// See the known issues in README.md.
 #[test]
 #[should_panic(expected = "was committed from epochs")]
-fn image_from_the_last_seconds_before_a_power_loss_of_the_cluster_is_not_served() {
-    let mut world = World::new(create_settings(0));
-    world.create_volumes(&[create_shape(&[0])]).unwrap();
-    world.run_for(seconds(6)).unwrap();
-    // The control store gets the positions of these writes at once, and later ones only 5 s after that.
-    write_blocks(&mut world, 0..8).unwrap();
-    world.run_for(seconds(1)).unwrap();
-    world.copy_disk(0);
-    write_blocks(&mut world, 0..8).unwrap();
-    world.run_for(seconds(1)).unwrap();
-    world.kill_controller(0);
-    (0..6).for_each(|node| world.cut_power(node));
-    world.restore_disk_image(0);
-    world.check_recovery().unwrap();
+fn image_whose_position_only_the_memory_of_a_powerless_cluster_had_is_not_served() {
+    for seed in 0..5 {
+        let mut world = restore_image_after_power_loss(seed, Duration::from_millis(200)).unwrap();
+        start_cluster(&mut world);
+        // The volume waits if the interval has ended after the writes.
+        world.run_for(seconds(10)).unwrap();
+        world.submit_request(0, 0, Operation::Read, 0);
+        world.run_for(seconds(5)).unwrap();
+    }
 }
 
 #[test]
@@ -453,13 +502,18 @@ fn check_caught_up_image_is_a_copy(write_count: usize) {
     world.restore_disk_image(0);
     world.start_node(0);
     world.run_for(seconds(30)).unwrap();
+    check_node_0_has_a_copy(&mut world);
+}
+
+/// Restarts node 0, and loses the disk of node 1.
+fn check_node_0_has_a_copy(world: &mut World) {
     (0..2).for_each(|node| world.cut_power(node));
     world.lose_disk(1);
     world.start_node(0);
     world.run_for(seconds(15)).unwrap();
     let result = world.declare_disk_lost(1);
     assert!(result.is_ok(), "the replica counts as an image again: {result:?}");
-    read_blocks(&mut world).unwrap();
+    read_blocks(world).unwrap();
 }
 
 #[test]
@@ -467,11 +521,29 @@ fn image_whose_catch_up_has_passed_its_position_is_a_copy_after_a_restart() {
     check_caught_up_image_is_a_copy(1);
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the replica counts as an image again")]
 fn image_whose_catch_up_was_shorter_than_its_lost_log_is_a_copy_after_a_restart() {
     check_caught_up_image_is_a_copy(200);
+}
+
+#[test]
+fn replica_that_is_rebuilt_on_an_image_without_replicas_is_a_copy_after_a_restart() -> Outcome {
+    let mut world = World::new(Settings { node_count: 3, ..create_settings(0) });
+    world.run_for(seconds(5))?;
+    world.copy_disk(0);
+    world.create_volumes(&[create_shape(&[1, 0])])?;
+    (0..25).try_for_each(|_| write_blocks(&mut world, 0..8))?;
+    world.evacuate(&[0])?;
+    world.run_for(seconds(30))?;
+    world.cut_power(0);
+    world.restore_disk_image(0);
+    world.start_node(0);
+    world.cancel_evacuation(&[0])?;
+    world.evacuate(&[2])?;
+    world.run_for(seconds(30))?;
+    world.cancel_evacuation(&[2])?;
+    check_node_0_has_a_copy(&mut world);
+    Ok(())
 }
 
 #[test]
