@@ -8,7 +8,7 @@
 
 **With several replicas** (`recheck11-salvage-beside-unreadable-page-never-ends`, by a model that rechecked the salvage), the target copied other members' blocks into that page, and so failed at each start. That also blocked a salvage from another node. It now waits and copies nothing, so that one succeeds. The message does not say so. The test is `salvage_on_a_node_with_an_unreadable_leaf_changes_no_block_so_that_another_node_can_take_over`.
 
-After that salvage, the replica with the page copies its blocks as corrupt. Writeback does not count such copies as a repair, so the replica fails about 20 s later, and the volume waits if no other node can take a copy (`recheck13-salvaged-volume-fails-on-unreadable-page`). There was no time for a fix, and `unreadable_leaf_is_replaced_once_a_salvage_has_marked_all_its_blocks_corrupt` is expected to fail.
+After that salvage, the replica with the page copies its blocks as corrupt. Writeback did not count such copies as a repair, so the replica failed about 20 s later, and the volume waited if no other node could take a copy (`recheck13-salvaged-volume-fails-on-unreadable-page`). Writeback now replaces an unreadable leaf if its changes cover every block, and each would replace the leaf's highest stamp. The result is then the same as with a readable leaf, so the rule needs no consent. The tests are `unreadable_leaf_is_replaced_once_*` and `corrupt_copies_do_not_replace_an_unreadable_leaf_that_may_have_an_intact_block`.
 
 If every full replica has such a page, the salvage ends from no node (`recheck13-salvage-never-ends-with-two-unreadable-pages`). The target would have to replace its page once a source covers its lost stamps. There was no time for that, and `salvage_ends_if_each_member_has_another_unreadable_leaf` is expected to fail.
 

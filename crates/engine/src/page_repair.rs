@@ -1,8 +1,8 @@
 //! Pages that writeback needs and cannot read.
 //!
-//! Writeback replaces such a page only once all its blocks have been copied from another replica. A read error
-//! alone proves nothing, and may hit every replica of a volume at once. While copies arrive, its changes are deferred,
-//! because they could not enter the log behind a checkpoint that waits.
+//! Writeback replaces such a page only once all its blocks have been copied from another replica, or have later changes.
+//! A read error alone proves nothing, and may hit every replica of a volume at once. While copies arrive, its changes are
+//! deferred, because they could not enter the log behind a checkpoint that waits.
 
 use std::ops::Range;
 

@@ -277,8 +277,13 @@ impl Store {
     ) {
         let waiting_step = self.context.devices.find_waiting_step(pointer, lane);
         let step_page = waiting_step.and_then(|(kind, step_id)| self.locate_page(kind, step_id));
+        let is_overwritten = || {
+            let step = self.checkpointer.get_writeback().zip(waiting_step);
+            step.is_some_and(|(writeback, (_, id))| writeback.is_leaf_overwritten(&self.context, id, pointer))
+        };
         let decision =
             match step_page.clone().filter(|_| result.is_err() && attempt_count >= IMMEDIATE_READ_ATTEMPTS) {
+                Some(_) if is_overwritten() => PageDecision::Replace,
                 Some((map, blocks)) => self.request_page_repair(pointer, map, blocks, attempt_count),
                 None => PageDecision::Retry,
             };

@@ -21,7 +21,7 @@ use crate::devices::{LoadedPage, PageKey, Pins, Waiter};
 use crate::format::checksum::compute_data_checksum;
 use crate::format::messages::{CatalogChange, DeferredChange};
 use crate::format::pages::{
-    BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region, Run, list_block_entries,
+    BlockContent, BlockEntry, LeafSummary, MAX_STAMP, PagePointer, Region, Run, list_block_entries,
 };
 use crate::format::{
     GROUP_BLOCKS, GROUP_REGIONS, REGION_BLOCKS, count_whole_units, get_length, get_unit_blocks,
@@ -109,6 +109,26 @@ impl Writeback {
         let Step { map, blocks, .. } = &self.steps[&step_id];
         let change = context.tree.maps[map].frozen_changes.find_changes(blocks.clone()).next();
         (*map, change.map_or(blocks.start, |change| change.blocks.start.max(blocks.start)))
+    }
+
+    /// Whether `pointer` is the leaf of the step's region, and its changes replace every block that the leaf may have.
+    pub fn is_leaf_overwritten(&self, context: &Context, step_id: u64, pointer: PagePointer) -> bool {
+        let (map, block) = self.locate_step(context, step_id);
+        let (map, region) = (&context.tree.maps[&map], block / REGION_BLOCKS);
+        let pins = &self.steps[&step_id].pins;
+        let entry = map
+            .get_group(block / GROUP_BLOCKS)
+            .map(|group| group.find_region(region, &context.devices, pins));
+        let Some(Ok(Region::Leaf(leaf))) = entry else { return false };
+        let blocks = get_unit_blocks(region, REGION_BLOCKS);
+        let changes = map.frozen_changes.find_changes(blocks.clone());
+        let replaced_count: u64 = changes
+            .filter(|change| {
+                change.replaces_stamp(leaf.max_stamp) && change.replaces_lost_stamp(leaf.max_stamp)
+            })
+            .map(|change| change.blocks.end.min(blocks.end) - change.blocks.start.max(blocks.start))
+            .sum();
+        leaf.page == pointer && replaced_count == REGION_BLOCKS
     }
 
     /// `deferred_blocks` are those of the page, if it is unreadable and must not be replaced.

@@ -1,11 +1,12 @@
 //! A map page that can be neither read nor copied fails only its replica, and loses none of its writes.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use voldrain_disk_io::MemoryDisk;
 use voldrain_engine::{Store, StoreConfig};
 use voldrain_storage::*;
-use voldrain_types::{SequenceNumber, Timestamp};
+use voldrain_types::{BLOCK_SIZE, SequenceNumber, Timestamp};
 
 use crate::lost_blocks::{REGION_COUNT, check_space, create_interleaved_store, reopen_store};
 use crate::support::*;
@@ -157,24 +158,54 @@ fn copies_of_a_salvage_do_not_replace_an_unreadable_leaf() {
     assert!(result == Ok(build_data(2, 256)), "the earlier write has replaced the leaf");
 }
 
-/// See the known issues in README.md.
-#[test]
-#[should_panic(expected = "the replica fails on a page that its volume has given up")]
-fn unreadable_leaf_is_replaced_once_a_salvage_has_marked_all_its_blocks_corrupt() {
+/// Returns a store whose first leaf of `REPLICA` is unreadable, and has the stamp 1 in every block.
+fn create_unreadable_leaf() -> (MemoryDisk, Store) {
     let (disk, mut store) = create_store_with(1, StoreConfig::default());
     commit_operation(&mut store, REPLICA, build_write(0, 256, 1));
     write_checkpoint(&mut store);
     let leaf = store.locate_block(REPLICA, 0).unwrap().leaf;
     store.evict_caches();
     disk.set_bad_sector(&leaf.file_name, leaf.offset);
-    let stamp = SequenceNumber(2);
-    let extents = vec![Extent { blocks: 0..256, stamp, content: ExtentContent::Corrupt }];
+    (disk, store)
+}
+
+/// Copies `blocks` as corrupt. Returns whether the replica fails within the next minute.
+fn install_corrupt_blocks(store: &mut Store, blocks: Range<u64>, stamp: SequenceNumber) -> bool {
+    let extents = vec![Extent { blocks: blocks.clone(), stamp, content: ExtentContent::Corrupt }];
     let source = Some(CopySource { covered_through: stamp, positions: Vec::new() });
-    let progress = Some(Gap { blocks: 0..256, after: stamp });
+    let progress = Some(Gap { blocks, after: stamp });
     store.submit_record(REPLICA, Record::Install { extents, progress, source });
+    !list_failed_replicas(&run_for(store, &mut Timestamp::default(), Duration::from_secs(60))).is_empty()
+}
+
+#[test]
+fn unreadable_leaf_is_replaced_once_a_salvage_has_marked_all_its_blocks_corrupt() {
+    let (disk, mut store) = create_unreadable_leaf();
+    let has_failed = install_corrupt_blocks(&mut store, 0..256, SequenceNumber(2));
+    assert!(!has_failed, "the replica fails on a page that its volume has given up");
+    let mut store = reopen_store(&disk, store);
+    assert!(read_blocks(&mut store, REPLICA, 0..256) == Err(Vec::from_iter(0..256)));
+}
+
+#[test]
+fn corrupt_copies_do_not_replace_an_unreadable_leaf_that_may_have_an_intact_block() {
+    for (blocks, stamp, intact_block) in [(0..256, 1, 7), (0..255, 2, 255), (1..256, 2, 0)] {
+        let (disk, mut store) = create_unreadable_leaf();
+        install_corrupt_blocks(&mut store, blocks, SequenceNumber(stamp));
+        disk.clear_fault_rule();
+        let result = read_blocks(&mut reopen_store(&disk, store), REPLICA, intact_block..intact_block + 1);
+        assert!(result == Ok(build_data(1, 1)), "block {intact_block} is lost");
+    }
+}
+
+#[test]
+fn unreadable_leaf_is_replaced_once_a_host_has_overwritten_all_its_blocks() {
+    let (disk, mut store) = create_unreadable_leaf();
+    (0..256).for_each(|block| _ = commit_write(&mut store, REPLICA, block, 2));
     let events = run_for(&mut store, &mut Timestamp::default(), Duration::from_secs(60));
-    assert!(
-        list_failed_replicas(&events).is_empty(),
-        "the replica fails on a page that its volume has given up"
-    );
+    assert_eq!(list_failed_replicas(&events), []);
+    // The blocks of the replaced leaf are free again.
+    assert_eq!(store.get_statistics().space.used_bytes, 257 * BLOCK_SIZE as u64);
+    let mut store = reopen_store(&disk, store);
+    assert!(read_blocks(&mut store, REPLICA, 0..256) == Ok(build_data(2, 256)));
 }
