@@ -18,7 +18,18 @@
 | The refusing nodes restarted before a leader had heard them | A node keeps the conflict in its inventory with its revision, and its next run reports it in `Hello`. If the host's record is no newer, the leader evicts that node's path before the snapshot, and keeps one other |
 | A successor was refused for 30 s, and inherited the eviction of an absent node | A takeover ends the conflict on the nodes, also across its fence, and no eviction follows from that end |
 
-After such a restart the ages are lost, so the path that stays may be the clone's. A node that crashes within the one save after its refusal still forgets it. Saving before the refusal does not help: the crash then ends the Connect, and a clone that does not repeat it is as unknown as one that [never tried that node](bug-clones-on-different-nodes.md). `identical_clones_do_not_both_keep_a_path_if_the_refusing_nodes_crash_before_their_saves` is expected to fail. A first version had no revision and dropped the entry after 5 s, so a node that crashed sooner reopened an ended conflict (`recheck8-returning-node-reopens-ended-conflict`).
+After such a restart the ages are lost, so the path that stays may be the clone's. A first version had no revision and dropped the entry after 5 s, so a node that crashed sooner reopened an ended conflict (`recheck8-returning-node-reopens-ended-conflict`).
+
+**Open.** A node that crashes within the one save after its refusal still forgets it, and no fix exists. Move that crash to just before the clone's Connect arrives: every disk and every other process then holds the same, and no node has seen two machines. That run is [two clones on different nodes](bug-clones-on-different-nodes.md), which cannot be told from one machine. So a remedy could only shorten the window:
+
+| Design | Why it fails |
+|---|---|
+| Save before the refusal | The crash then ends the Connect with a transport error, which `nvme connect` does not repeat either |
+| Tell the peers at the refusal | A new replication message, and a crash before it is sent is the same case |
+| After a node's crash, evict the associations that began shortly before it | An eviction lasts until `delete conflict`, so one machine that booted before a crash would lose its working paths. If it ended by itself, the clone's kernel would reconnect |
+| Admit no association without a leader | Stops reconnects in an outage of the control plane, and a refusal can be lost on its way to a leader too |
+
+None was built. `identical_clones_do_not_both_keep_a_path_if_the_refusing_nodes_crash_before_their_saves` is expected to fail.
 
 A model suspected by reading that a declared address, which also changes the record, discards a saved refusal. It does, and a separate revision for ends and takeovers changed nothing in a scenario: only the agent declares addresses, and its conflicts end by themselves, because its clone repeats the Connect and is refused again. That change was not kept.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The old target waits for no member of the new record, so nothing fenced it.
 
-**Fix.** The new target opens a session on each offline member that it reaches. For the others there is a [lease](../docs/protocol.md#leases), which the leader or else a majority of the nodes renews, and which the salvage waits out.
+**Fix.** The new target opens a session on each offline member that it reaches. The command refuses the others without `--powered-off`, unless a required member stops their target. A [lease](../docs/protocol.md#leases) limits the loss after a wrong statement. The salvage at first waited for it instead of refusing, which [a stopped clock](bug-stopped-clock-outlasts-salvage.md) defeats.
 
 **Wrong guess.** The first fix had no lease, on the argument that a cut-off pair sees what it sees when the controller's machine reboots in a wave. Another model showed that this holds only for three nodes.
 
@@ -15,16 +15,14 @@
 
 **Two regressions,** which a model that rechecked the fix found. The waiver came only after the node beside the only controller had stopped (`recheck6-controller-reboot-precedes-lease-waiver`), so it now precedes the permission. The heartbeats of a leader without its store closed the links to the voters (`recheck6-etcd-outage-closes-lease-links`).
 
-**A gap** that the same model found: a leader that was cut off with a minority, and still reached etcd, waived that minority's leases (`recheck6-isolated-leader-waives-lease`). The first fix withdrew the waiver beside a standby unless the leader reached most nodes. That stalled volumes while the only etcd member rebooted in a wave of half of the nodes, as a model that tested the operator part found (`operator3-etcd-reboot-in-wave-ends-lease-waiver`). The rule is gone, because the next leader now trusts no lease of a node that it has not seen. The tests are the scenarios `leases`.
+**A gap** that the same model found: a leader that was cut off with a minority, and still reached etcd, waived that minority's leases (`recheck6-isolated-leader-waives-lease`). The first fix withdrew the waiver beside a standby unless the leader reached most nodes. That stalled volumes while the only etcd member rebooted in a wave of half of the nodes, as a model that tested the operator part found (`operator3-etcd-reboot-in-wave-ends-lease-waiver`). The rule is gone, because no leader relies on a lease now. The tests are the scenarios `leases`.
 
-**Another gap,** found by a model that tested the core part: a node that could not save the revocation counted as having it, and gave the deciding vote (`core3-unsaved-voter-renews-revoked-lease`). Half of all nodes must now have applied it (`salvage_needs_a_statement_if_a_deciding_voter_cannot_save`).
+**Another gap,** found by a model that tested the core part: a node that could not save the revocation counted as having it, and gave the deciding vote (`core3-unsaved-voter-renews-revoked-lease`). That salvage is now refused too.
 
 **No bug.** A new leader withdraws a waiver until it has found the dead nodes offline, for up to `mass_loss_timeout`. It renews the leases itself meanwhile, so only a second outage in that time stalls a volume. Waiving for nodes that have merely not connected would waive at every election.
 
-**Where no lease helps.** A cut-off side with most nodes receives exactly what it receives when the control plane and a minority fail, and must then keep serving. The same holds under a waiver, and a target needs no lease if it never heard of the source. `recover volume` therefore relies on the lease only with this leader's own evidence against each case, and otherwise needs `--powered-off`. `replace node` and `delete disk` had the same gap for a volume's last required member, without any lease. A replaced disk's member fences nothing while its former process may run. At first that also refused successors at the same endpoint, which `known/k4-*` showed. Storing the waivers was rejected: an older leader waives without a trace, and each waiver would rewrite every node's record.
+**Where no lease helps.** A cut-off side with most nodes receives exactly what it receives when the control plane and a minority fail, and must then keep serving. The same holds under a waiver, and a target needs no lease if it never heard of the source. `replace node` and `delete disk` had the same gap for a volume's last required member, without any lease. A replaced disk's member fences nothing while its former process may run. At first that also refused successors at the same endpoint, which `known/k4-*` showed. Storing the waivers was rejected: an older leader waives without a trace, and each waiver would rewrite every node's record.
 
-**Still open.** The lease now counts on `CLOCK_BOOTTIME`, which covers a suspension. No test suspends a machine. A hypervisor that stops all of a guest's clocks leaves neither the guest nor the leader any evidence, so only a statement before every salvage would cover it. That was rejected, because the operator cannot reach a cut-off site to power it off. `salvage_outlasts_the_lease_of_a_target_whose_clock_was_stopped` is expected to fail.
+**Cost.** A degraded volume stalls without a leader and a majority. Without a leader, a shard with such a volume may open a link to every node. Dead nodes need `--powered-off` if no reachable member is required. Older controllers do not lead during such a salvage.
 
-**Cost.** `recover volume` takes 8 s if no reachable member is required. A degraded volume stalls without a leader and a majority. Without a leader, a shard with such a volume may open a link to every node. Clocks must run within a tenth of each other. Dead nodes need `--powered-off` after an election or a restore, or if they are the majority. Older controllers do not lead during such a salvage.
-
-**Tests.** In the simulator: `salvage_fences_*`, `salvage_outlasts_the_lease_*`, `paused_members_*` and `degraded_volume_*`. On real processes: `members_that_only_their_host_reaches_*`. The refusals are in the reconciler's scenarios `absent_targets`.
+**Tests.** In the simulator: `salvage_fences_*`, `paused_members_*` and `degraded_volume_*`. On real processes: `members_that_only_their_host_reaches_*`. The refusals are in the reconciler's scenarios `absent_targets`.

@@ -246,7 +246,7 @@ pub struct RecoverRequest {
     /// Must be true: acknowledged writes that no reachable replica holds are lost.
     #[serde(default)]
     pub accept_data_loss: bool,
-    /// The absent nodes that are known not to run. Needed if no lease is certain to stop a target there.
+    /// The absent nodes that are known not to run. Needed unless a required replica is certain to stop a target there.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub powered_off_nodes: Vec<String>,
     /// Also merge the replicas that cannot be proven to belong to the volume's history. They can bring back writes that

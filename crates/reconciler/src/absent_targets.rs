@@ -1,12 +1,11 @@
 //! Whether a target on nodes that a command gives up may go on acknowledging writes, because they are only cut off.
 //!
-//! A required member that stays stops that target, and so does the end of its lease. Without either, the command needs
-//! the operator's statement that the nodes are powered off.
+//! A required member that stays or is damaged stops that target. Otherwise the command needs the operator's statement that
+//! the nodes are powered off. No timeout replaces it, because a hypervisor can stop the clock of a paused machine.
 
 use voldrain_api::{ApiError, ErrorKind};
 use voldrain_types::{DiskKey, Member, NodeId, VolumeRecord};
 
-use crate::leases::can_revoke_leases;
 use crate::state::{ClusterState, Node, Volume};
 
 /// Whether a history that the store has lost may have given `volume` other members or roles.
@@ -31,13 +30,17 @@ fn is_awaited_by_every_target(cluster: &ClusterState, volume: &Volume, member: &
 }
 
 /// Returns the nodes on which a target may outlive a salvage of `record` with `remaining_members`.
-pub fn list_unfenced_nodes(
+fn list_unfenced_nodes(
     cluster: &ClusterState,
     volume: &Volume,
     record: &VolumeRecord,
     remaining_members: &[Member],
 ) -> Vec<NodeId> {
-    if remaining_members.iter().any(|member| is_awaited_by_every_target(cluster, volume, member)) {
+    // A damaged replica has revoked its session, and accepts no other.
+    let mut damaged_members = (record.members.iter())
+        .filter(|member| cluster.nodes[&member.node].is_reachable() && volume.is_damaged(member));
+    let is_awaited = |member| is_awaited_by_every_target(cluster, volume, member);
+    if remaining_members.iter().any(is_awaited) || damaged_members.any(is_awaited) {
         return Vec::new();
     }
     let may_have_other_members = may_have_later_record(cluster, volume);
@@ -49,40 +52,26 @@ pub fn list_unfenced_nodes(
     cluster.iter_nodes().filter(may_serve).map(|node| node.record.id).collect()
 }
 
-/// Refuses a salvage from `source` unless a target on `nodes` is certain to stop with the end of its lease.
-pub fn check_leases_suffice(
+/// Refuses a salvage of `record` with `remaining_members` while a target may serve outside `powered_off_nodes`.
+pub fn check_target_stopped(
     cluster: &ClusterState,
     volume: &Volume,
-    source: NodeId,
-    nodes: &[NodeId],
+    record: &VolumeRecord,
+    remaining_members: &[Member],
+    powered_off_nodes: &[NodeId],
 ) -> Result<(), ApiError> {
-    let record = volume.get_record();
-    // A target needs a lease only if its record has the source, which then has a log, and does not require it.
-    let needs_lease = !record.requires_full_comparison()
-        && !may_have_later_record(cluster, volume)
-        && record
-            .iter_required_members()
-            .all(|member| !may_have_running_predecessor(cluster, volume, member))
-        && record.find_member(source).is_some_and(|member| {
-            !member.role.is_required()
-                && volume.find_replica_status(member).is_some_and(|status| !status.is_empty())
-        });
-    if needs_lease && can_revoke_leases(cluster, nodes) {
+    let nodes = list_unfenced_nodes(cluster, volume, record, remaining_members);
+    if nodes.iter().all(|node| powered_off_nodes.contains(node)) {
         return Ok(());
     }
     let message = format!(
-        "volume {} may still acknowledge writes on {}, which would be lost, and no lease is known to stop that; \
-         power those nodes off, and pass --powered-off {}",
+        "volume {} may still acknowledge writes on {}, which would be lost, because an absent node may only be cut \
+         off or paused; power those nodes off, and pass --powered-off {}",
         record.name,
         cluster.join_node_names(nodes.iter().copied()),
-        format_node_argument(cluster, nodes)
+        Vec::from_iter(nodes.iter().map(|node| cluster.get_node_name(*node))).join(",")
     );
     Err(ApiError::new(ErrorKind::Unsafe, message))
-}
-
-/// Returns the value of `--powered-off` for `nodes`.
-pub fn format_node_argument(cluster: &ClusterState, nodes: &[NodeId]) -> String {
-    Vec::from_iter(nodes.iter().map(|node| cluster.get_node_name(*node))).join(",")
 }
 
 /// Refuses to give up `disk` of the node `id`, or all its disks, while a target that needs no other node may use it.

@@ -1,8 +1,9 @@
 //! The lease without which a target completes no request, if its record has a full member that is not required (I10).
 //!
 //! `recover volume` can continue from such a member, and the old target does not wait for it, so no fence stops that
-//! target. The leader renews the lease, or else a majority of the nodes does. A node refuses that to a peer which has
-//! not applied its `Peer::min_lease_revision`. Each renewal counts from the time at which this node requested it.
+//! target if `--powered-off` was wrong. The leader renews the lease, or else a majority of the nodes does. A node refuses
+//! that to a peer which has not applied its `Peer::min_lease_revision`.
+//! Each renewal counts from the time at which this node requested it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -232,6 +232,20 @@ impl World {
         .map(drop)
     }
 
+    /// Runs `recover_volume` with `powered_off_nodes` as `--powered-off`, whether or not they run.
+    pub fn recover_with_statement(
+        &mut self,
+        node: usize,
+        powered_off_nodes: &[usize],
+    ) -> Result<(), Failure> {
+        let request = api::RecoverRequest {
+            powered_off_nodes: powered_off_nodes.iter().copied().map(get_node_name).collect(),
+            ..self.build_recover_request(get_node_name(node), true)
+        };
+        let command = Command::Recover { volume: get_volume_name(0), request };
+        self.run_command(|world| world.submit_command(command.clone())).map(drop)
+    }
+
     /// Submits the command of `recover_volume` once, and returns its error.
     pub fn find_recovery_error(&mut self, node: usize) -> Result<Option<ApiError>, Failure> {
         let request = self.build_recover_request(get_node_name(node), true);

@@ -24,7 +24,7 @@ pub enum Lifecycle {
         uncompared_replicas: Vec<ReplicaId>,
         /// The former members on offline nodes. The target fences those that it reaches.
         abandoned_members: Vec<Member>,
-        /// The previous target may still serve, and waits for no remaining member. The salvage outlasts its lease.
+        /// Unused. No salvage starts while the previous target may serve.
         has_unfenced_target: bool,
         /// The operator lets the salvage merge the members that may belong to an abandoned history.
         accepts_unproven_replicas: bool,
@@ -57,14 +57,8 @@ impl Lifecycle {
         }
     }
 
-    pub fn has_unfenced_target(&self) -> bool {
+    fn has_unfenced_target(&self) -> bool {
         matches!(self, Self::Salvaging { has_unfenced_target: true, .. })
-    }
-
-    pub fn mark_target_fenced(&mut self) {
-        if let Self::Salvaging { has_unfenced_target, .. } = self {
-            *has_unfenced_target = false;
-        }
     }
 
     pub fn accepts_unproven_replicas(&self) -> bool {
@@ -94,13 +88,12 @@ impl Lifecycle {
     }
 
     /// A volume that is not initialized has acknowledged no write, so it starts again.
-    pub fn start_salvage(&mut self, offline_members: &[Member], has_unfenced_target: bool) {
+    pub fn start_salvage(&mut self, offline_members: &[Member]) {
         let abandoned_members = [self.get_abandoned_members(), offline_members].concat();
-        let has_unfenced_target = has_unfenced_target || self.has_unfenced_target();
         let salvaging = Self::Salvaging {
             uncompared_replicas: Vec::new(),
             abandoned_members,
-            has_unfenced_target,
+            has_unfenced_target: false,
             accepts_unproven_replicas: false,
         };
         *self = if self.is_initialized() { salvaging } else { Self::Creating };

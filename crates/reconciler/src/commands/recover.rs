@@ -6,8 +6,9 @@ use voldrain_types::{Member, NodeId, Role};
 
 use super::{Accepted, accept_volume};
 use crate::ClusterRecord;
-use crate::absent_targets::{check_leases_suffice, list_unfenced_nodes};
+use crate::absent_targets::check_target_stopped;
 use crate::disks::DiskAdmission;
+use crate::leases::revoke_leases;
 use crate::redundancy::is_retirement_final;
 use crate::rollback::cold_start::end_cold_start;
 use crate::rollback::confirmation::{add_orphans, adopt_orphans, assume_store_current, collect_orphans};
@@ -63,22 +64,10 @@ pub fn recover_volume(
     let is_repeated = volume.health != VolumeHealth::Unavailable
         || (record.is_salvaging() && abandoned.is_empty() && !changes_history && !adds_consent);
     if record.target_node == source && is_repeated && !cluster.is_unconfirmed(id) {
-        let is_stopped = |member: &Member| {
-            powered_off_nodes.contains(&member.node) || !cluster.nodes.contains_key(&member.node)
-        };
-        if record.lifecycle.has_unfenced_target()
-            && record.lifecycle.get_abandoned_members().iter().all(is_stopped)
-        {
-            cluster.update_volume(id, Priority::Urgent, |record| record.lifecycle.mark_target_fenced());
-        }
         return accept_volume(id, name);
     }
     check_recoverable(cluster, volume, source, &abandoned)?;
-    let unfenced_nodes = list_unfenced_nodes(cluster, volume, &record, &members);
-    let has_unfenced_target = !unfenced_nodes.iter().all(|node| powered_off_nodes.contains(node));
-    if has_unfenced_target {
-        check_leases_suffice(cluster, volume, source, &unfenced_nodes)?;
-    }
+    check_target_stopped(cluster, volume, &record, &members, &powered_off_nodes)?;
     members.iter_mut().filter(|member| member.node == source).for_each(|member| member.role = Role::InSync);
     let offline_members = Vec::from_iter(
         abandoned.iter().copied().filter(|member| !cluster.nodes[&member.node].is_reachable()),
@@ -88,14 +77,14 @@ pub fn recover_volume(
     }
     cluster.cancel_move(id);
     cluster.confirm_volume(id);
-    cluster.observe_volume(id).lease_wait = None;
+    revoke_leases(cluster, &offline_members);
     cluster.update_volume(id, Priority::Urgent, |record| {
         record.members = members;
         record.target_node = source;
         if is_source_diverged {
             record.history_epoch = Default::default();
         }
-        record.lifecycle.start_salvage(&offline_members, has_unfenced_target);
+        record.lifecycle.start_salvage(&offline_members);
         if request.accept_unproven_replicas || is_source_diverged {
             record.lifecycle.accept_unproven_replicas();
         }

@@ -42,10 +42,7 @@ impl Record {
                 node.feature_level >= PROTECTED_FEATURE_LEVEL && !node.disks.additional.is_empty()
             }
             Self::Host(host) => host.has_conflict(),
-            Self::Volume(volume) => {
-                let lifecycle = &volume.record.lifecycle;
-                lifecycle.has_unfenced_target() || !lifecycle.get_abandoned_members().is_empty()
-            }
+            Self::Volume(volume) => !volume.record.lifecycle.get_abandoned_members().is_empty(),
             Self::Rollout(_) => false,
             Self::Deletion(_) | Self::Tombstone(_) => false,
         }

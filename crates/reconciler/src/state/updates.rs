@@ -22,13 +22,6 @@ impl ClusterState {
     pub fn insert_node(&mut self, record: NodeRecord) {
         self.writes.enqueue(RecordKey::Node(record.id), Priority::Metadata);
         self.index_node(record);
-        self.record_voter_change();
-    }
-
-    /// A node that misses this change counts the votes for its lease among other nodes than the leader.
-    fn record_voter_change(&mut self) {
-        let revision = self.record.revision.next();
-        self.nodes.0.values_mut().for_each(|node| node.observed.lease_terms_revision = revision);
     }
 
     /// Notes the feature level that all nodes have reached.
@@ -107,7 +100,6 @@ impl ClusterState {
         let node = self.nodes.0.remove(&id).expect("checked above");
         self.index.0.node_ids.retain(|&other| other != id);
         self.index.0.node_names.remove(&node.record.name);
-        self.record_voter_change();
         self.raise_common_feature_level();
         self.writes.enqueue_last(RecordKey::Node(id), Priority::Command);
     }

@@ -57,15 +57,6 @@ impl FailureHistory {
     }
 }
 
-/// How far this leader has come in waiting for the lease of a target that a salvage has not fenced.
-#[derive(Clone, Copy)]
-pub(crate) struct LeaseWait {
-    /// The `min_lease_revision` of the abandoned nodes.
-    pub revision: StoreRevision,
-    /// Set once every node in contact has applied `revision`.
-    pub expires_at: Option<Timestamp>,
-}
-
 #[derive(Default)]
 pub(crate) struct VolumeObservation {
     /// The latest report of a target, possibly of an earlier epoch or membership version.
@@ -91,7 +82,6 @@ pub(crate) struct VolumeObservation {
     /// While its size is withheld: since when the target has had that size, and the time until the next check.
     pub growth_applied_at: Option<Timestamp>,
     pub growth_poll_interval: Duration,
-    pub lease_wait: Option<LeaseWait>,
     /// The members to which each attached host has had a path. Linux keeps those paths while it is cut off.
     pub known_paths: SmallVec<[(HostId, ReplicaId); 3]>,
 }

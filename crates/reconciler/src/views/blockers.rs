@@ -2,7 +2,6 @@
 
 use bytesize::ByteSize;
 use voldrain_api::{Blocker, VolumeHealth};
-use voldrain_types::control::TARGET_LEASE_DURATION;
 use voldrain_types::{Member, Role, TargetPhase};
 
 use super::placement::{describe_pending_growth, describe_replica_change};
@@ -234,16 +233,6 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
                     remedies if remedies.is_empty() => remedies,
                     remedies => format!(", or {remedies}"),
                 }
-            )
-        }
-        Some(TargetPhase::Serving) if record.lifecycle.has_unfenced_target() => {
-            let nodes = record.lifecycle.get_abandoned_members().iter().map(|member| member.node);
-            let nodes = Vec::from_iter(nodes.filter(|node| cluster.nodes.contains_key(node)));
-            format!(
-                "waiting about {TARGET_LEASE_DURATION:?} for the leases of {} to expire, because hosts may still reach \
-                 them; that needs half of all nodes online, or else repeat `voldrain recover volume` with --powered-off {}",
-                cluster.join_node_names(nodes.iter().copied()),
-                crate::absent_targets::format_node_argument(cluster, &nodes)
             )
         }
         Some(TargetPhase::Converging | TargetPhase::Serving)

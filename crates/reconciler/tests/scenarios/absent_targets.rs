@@ -1,11 +1,13 @@
-//! A command gives up nodes on which a target may still serve only if a lease stops it, or they are powered off.
+//! A command gives up nodes on which a target may still serve only if a required member stops it, or they are powered off.
 
 use std::time::Duration;
 
 use voldrain_api::{self as api, ApiError, ErrorKind, Role};
 use voldrain_reconciler::{Command, Reply};
+use voldrain_types::ReplicaCondition;
 
 use crate::model::Model;
+use crate::older_releases::DISK_PATH;
 use crate::operator::{get_name, get_names};
 
 const OFFLINE_TIME: Duration = Duration::from_secs(40);
@@ -22,13 +24,12 @@ impl Model {
     }
 }
 
-/// Loses both required members after `prepare`, and starts the stale node 2.
-fn lose_required_members(prepare: impl FnOnce(&mut Model)) -> Model {
+/// Loses both required members, and starts the stale node 2.
+fn lose_required_members() -> Model {
     let mut model = Model::new(7, 7);
     model.create_volume(&[0, 1, 2]);
     model.kill_node(2);
     model.wait_until("node 2 is stale", |model| model.get_role(2) == Some(Role::Stale));
-    prepare(&mut model);
     (0..2).for_each(|index| model.kill_node(index));
     model.run_for(OFFLINE_TIME);
     model.start_node(2);
@@ -49,75 +50,40 @@ fn assert_statement_is_required(model: &mut Model) {
 }
 
 #[test]
-fn salvage_needs_no_statement_where_the_leases_end() {
-    let mut model = lose_required_members(|_| {});
-    model.recover_volume(2, &[]).unwrap();
-    let duration = model.wait_until("the volume serves", |model| model.get_volume().ready);
-    assert!(duration > Duration::from_secs(7), "the salvage has not waited for the lease");
+fn salvage_needs_a_statement_however_long_the_nodes_are_offline() {
+    let mut model = lose_required_members();
+    model.run_for(10 * OFFLINE_TIME);
+    assert_statement_is_required(&mut model);
 }
 
 #[test]
 fn salvage_needs_a_statement_from_a_leader_that_has_not_seen_the_nodes() {
-    let mut model = lose_required_members(|_| {});
+    let mut model = lose_required_members();
     model.restart_controller();
     model.run_for(OFFLINE_TIME);
     assert_statement_is_required(&mut model);
 }
 
 #[test]
-fn salvage_needs_a_statement_if_the_nodes_have_missed_the_end_of_a_waiver() {
-    let mut model = lose_required_members(|model| {
-        (3..6).for_each(|index| model.kill_node(index));
-        model.wait_until("the leases are waived", |model| model.nodes[0].is_lease_waived);
-    });
-    (3..6).for_each(|index| model.start_node(index));
-    model.wait_until("the waiver has ended", |model| !model.nodes[6].is_lease_waived);
-    assert_statement_is_required(&mut model);
-}
-
-#[test]
-fn salvage_needs_a_statement_if_the_nodes_have_missed_a_change_of_the_voters() {
-    let mut model = lose_required_members(|_| {});
-    model.kill_node(6);
-    model.run_for(OFFLINE_TIME);
-    model.execute(Command::RemoveNode { node: get_name(6), force: true }).unwrap();
-    assert_statement_is_required(&mut model);
-}
-
-#[test]
-fn salvage_needs_a_statement_if_the_target_may_not_know_the_source() {
-    let mut model = lose_required_members(|_| {});
-    let condition = voldrain_types::ReplicaCondition::Empty { has_lost_records: false };
-    model.change_node(2, |node| node.replica_condition = Some(condition));
-    model.run_for(Duration::from_secs(1));
-    assert_eq!(model.recover_volume(2, &[]).unwrap_err().kind, ErrorKind::Unsafe);
-    model.recover_volume(2, &[0, 1]).unwrap();
-}
-
-#[test]
-fn salvage_needs_a_statement_if_a_deciding_voter_cannot_save() {
-    let mut model = lose_required_members(|_| {});
-    (5..7).for_each(|index| model.change_node(index, |node| node.is_inventory_stalled = true));
-    model.run_for(Duration::from_secs(1));
-    assert_statement_is_required(&mut model);
-}
-
-#[test]
-fn salvage_that_loses_the_voters_waits_for_a_statement() {
-    let mut model = lose_required_members(|_| {});
-    model.recover_volume(2, &[]).unwrap();
-    (3..6).for_each(|index| model.kill_node(index));
-    model.restart_controller();
-    model.run_for(2 * OFFLINE_TIME);
-    let volume = model.get_volume();
-    assert!(!volume.ready && volume.message.unwrap().contains("--powered-off node-0,node-1"));
-    model.recover_volume(2, &[0, 1]).unwrap();
-    model.wait_until("the volume serves", |model| model.get_volume().ready);
+fn damaged_required_member_replaces_the_statement_only_while_its_node_is_connected() {
+    for is_connected in [true, false] {
+        let mut model = lose_required_members();
+        model.nodes[1].replica_condition = Some(ReplicaCondition::Damaged);
+        model.start_node(1);
+        model.run_for(Duration::from_secs(5));
+        if is_connected {
+            model.recover_volume(2, &[]).unwrap();
+        } else {
+            model.kill_node(1);
+            model.run_for(OFFLINE_TIME);
+            assert_statement_is_required(&mut model);
+        }
+    }
 }
 
 #[test]
 fn only_the_last_required_member_is_declared_lost_with_a_statement() {
-    let mut model = lose_required_members(|_| {});
+    let mut model = lose_required_members();
     let mut replace_node = |index, powered_off| {
         let request = api::ReplaceNodeRequest { accept_data_loss: true, powered_off };
         model.execute(Command::ReplaceNode { node: get_name(index), request })
@@ -126,4 +92,21 @@ fn only_the_last_required_member_is_declared_lost_with_a_statement() {
     let error = replace_node(1, false).unwrap_err();
     assert!(error.kind == ErrorKind::Unsafe && error.message.ends_with("--powered-off"), "{error}");
     replace_node(1, true).unwrap();
+}
+
+#[test]
+fn disk_of_an_absent_node_with_the_last_required_member_is_deleted_only_with_a_statement() {
+    let mut model = Model::new(3, 3);
+    model.add_disk(0);
+    model.create_volume(&[0]);
+    model.kill_node(0);
+    model.run_for(OFFLINE_TIME);
+    let mut delete_disk = |powered_off| {
+        let (disk, action) = (DISK_PATH.into(), api::DiskAction::Delete);
+        let request = api::DiskRequest { disk, action, accept_data_loss: true, powered_off };
+        model.execute(Command::UpdateDisk { node: get_name(0), request })
+    };
+    let error = delete_disk(false).unwrap_err();
+    assert!(error.kind == ErrorKind::Unsafe && error.message.ends_with("--powered-off"), "{error}");
+    delete_disk(true).unwrap();
 }

@@ -178,7 +178,8 @@ fn override_continues_from_a_stale_replica_only_with_consent() {
         (VolumeHealth::Unavailable, Some(Role::Stale))
     );
     assert_eq!(model.execute(build_recover(false)).unwrap_err().kind, ErrorKind::Unsafe);
-    model.execute(build_recover(true)).unwrap();
+    assert_eq!(model.execute(build_recover(true)).unwrap_err().kind, ErrorKind::Unsafe);
+    model.recover_volume(2, &[0, 1]).unwrap();
     model.wait_until_healthy();
     assert!((2..5).all(|index| model.get_role(index) == Some(Role::InSync)));
 }

@@ -1,9 +1,12 @@
 //! `recover volume` keeps every write that a remaining member holds, and stops the members that it gives up.
 
+use std::time::Duration;
+
 use voldrain_api::Role;
 use voldrain_history::Operation;
 use voldrain_sim::Machine::{self, Controller, Host, Node};
 use voldrain_sim::{Settings, World};
+use voldrain_types::control::TARGET_LEASE_DURATION;
 
 use crate::script::*;
 
@@ -88,38 +91,51 @@ fn partition_required_members(world: &mut World, unreachable_machines: &[Machine
     world.run_for(seconds(15))
 }
 
-/// Recovers the volume from node 2 after `partition_required_members`, and then writes from host 0.
-fn write_after_recovery(world: &mut World, unreachable_machines: &[Machine]) -> Outcome {
+/// Requires `recover volume` from node 2 to be refused, because nodes 0 and 1 may run.
+fn check_recovery_refused(world: &mut World) -> Outcome {
+    let error = world.find_recovery_error(2)?.expect("the salvage has started beside a running target");
+    assert!(error.message.ends_with("--powered-off node-0,node-1"), "{error}");
+    Ok(())
+}
+
+/// Recovers the volume with a wrong `--powered-off` after `partition_required_members`, and writes from host 0 after `delay`.
+fn write_after_recovery(world: &mut World, unreachable_machines: &[Machine], delay: Duration) -> Outcome {
     partition_required_members(world, unreachable_machines)?;
-    world.recover_volume(2)?;
+    check_recovery_refused(world)?;
+    world.recover_with_statement(2, &[0, 1])?;
     // The command line waits for this.
     world.wait_for_volume(|volume| volume.ready)?;
+    world.run_for(delay)?;
     world.submit_request(0, 0, Operation::Write, 0);
     world.run_for(seconds(3))
 }
 
 #[test]
 fn salvage_fences_the_members_that_only_the_controller_does_not_reach() {
-    check_script(|world| write_after_recovery(world, &[Controller(0)]));
+    check_script(|world| write_after_recovery(world, &[Controller(0)], Duration::ZERO));
 }
 
 #[test]
 fn salvage_fences_the_members_that_only_hosts_reach() {
-    check_script(|world| write_after_recovery(world, &[Controller(0), Node(2)]));
+    check_script(|world| write_after_recovery(world, &[Controller(0), Node(2)], TARGET_LEASE_DURATION));
 }
 
 #[test]
 fn salvage_fences_the_members_that_reach_no_other_daemon() {
-    check_script(|world| write_after_recovery(world, &[Controller(0), Node(2), Node(3), Node(4), Node(5)]));
+    let unreachable_machines = [Controller(0), Node(2), Node(3), Node(4), Node(5)];
+    check_script(|world| write_after_recovery(world, &unreachable_machines, Duration::ZERO));
 }
 
-/// As `write_after_recovery`, where nodes 0 and 1 serve until the operator powers them off.
+/// Recovers the volume from node 2, while nodes 0 and 1 serve until the operator powers them off.
 fn write_after_refused_recovery(world: &mut World) -> Outcome {
     partition_required_members(world, &[Controller(0), Node(2), Node(5)])?;
     world.run_for(seconds(35))?;
-    let error = world.find_recovery_error(2)?.expect("the salvage has started beside a running target");
-    assert!(error.message.ends_with("--powered-off node-0,node-1"), "{error}");
+    check_recovery_refused(world)?;
     read_block(world, 0)?;
+    recover_after_power_off(world)
+}
+
+fn recover_after_power_off(world: &mut World) -> Outcome {
     (0..2).for_each(|node| world.cut_power(node));
     world.recover_volume(2)?;
     world.heal_network();
@@ -147,22 +163,8 @@ fn salvage_fences_the_members_whose_leases_were_waived() {
     });
 }
 
-/// The old target has its lease until the command, and a host writes at once after the next leader's salvage.
-#[test]
-fn salvage_outlasts_the_lease_across_a_change_of_leader() {
-    check_script(|world| {
-        partition_required_members(world, &[Controller(0), Node(2)])?;
-        write_block(world, 0)?;
-        world.recover_volume(2)?;
-        world.kill_controller(0);
-        world.start_controller(0);
-        world.wait_for_volume(|volume| volume.ready)?;
-        write_block(world, 1)?;
-        check_stall(world, 0, Operation::Read)
-    });
-}
-
-fn recover_beside_paused_members(world: &mut World) -> Outcome {
+/// Pauses nodes 0 and 1, and cuts them off from every other daemon.
+fn pause_required_members(world: &mut World) -> Outcome {
     make_member_stale(world)?;
     (0..2).for_each(|node| world.set_paused(Node(node), true));
     // Heartbeats accumulate in their sockets.
@@ -170,28 +172,48 @@ fn recover_beside_paused_members(world: &mut World) -> Outcome {
     block_daemon_traffic(world, &[Controller(0), Node(2), Node(3), Node(4), Node(5)]);
     world.block_traffic(Host(0), Node(2));
     world.start_node(2);
-    world.run_for(seconds(5))?;
-    world.recover_volume(2)?;
-    world.wait_for_volume(|volume| volume.ready)
+    world.run_for(seconds(15))
 }
 
 #[test]
 fn paused_members_serve_nothing_when_they_resume_after_a_salvage() {
     check_script(|world| {
-        recover_beside_paused_members(world)?;
+        pause_required_members(world)?;
+        world.recover_with_statement(2, &[0, 1])?;
+        world.wait_for_volume(|volume| volume.ready)?;
         (0..2).for_each(|node| world.set_paused(Node(node), false));
         check_stall(world, 0, Operation::Write)
     });
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "Write completed")]
-fn salvage_outlasts_the_lease_of_a_target_whose_clock_was_stopped() {
+fn salvage_loses_no_write_of_a_target_whose_clock_was_stopped() {
     check_script(|world| {
-        recover_beside_paused_members(world)?;
+        pause_required_members(world)?;
+        check_recovery_refused(world)?;
         (0..2).for_each(|node| world.resume_with_stopped_clock(node));
-        check_stall(world, 0, Operation::Write)
+        // A salvage would have lost this write, which the check of the history requires.
+        write_block(world, 0)
+    });
+}
+
+#[test]
+fn salvage_from_a_stale_member_needs_no_statement_beside_a_damaged_required_member() {
+    check_script(|world| {
+        make_member_stale(world)?;
+        // After a checkpoint the catalog lists the container.
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.run_for(seconds(10))?;
+        world.isolate_machines(&[Node(0), Host(0)]);
+        world.kill_node(1);
+        world.damage_disk(1, |disk| disk.open_root().remove_file("container-0").unwrap());
+        (1..3).for_each(|node| world.start_node(node));
+        world.run_for(seconds(15))?;
+        world.unblock_traffic(Node(0), Node(1));
+        world.unblock_traffic(Node(1), Node(0));
+        assert_eq!(world.find_recovery_error(2)?.map(|error| error.message), None);
+        check_stall(world, 0, Operation::Write)?;
+        check_stall(world, 0, Operation::Read)
     });
 }
 

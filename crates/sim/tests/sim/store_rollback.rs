@@ -155,7 +155,8 @@ fn members_that_recover_volume_abandoned_after_the_backup_wait_for_the_stale_rep
         world.run_for(seconds(40))?;
         world.start_node(2);
         world.run_for(seconds(5))?;
-        world.recover_volume(2)?;
+        // No host reaches them.
+        world.recover_with_statement(2, &[0, 1])?;
         wait_until_ready(world)?;
         cut_power(world, 2..6);
         world.restore_store(Detected);

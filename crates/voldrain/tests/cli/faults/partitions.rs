@@ -88,11 +88,16 @@ async fn members_that_only_their_host_reaches_acknowledge_no_write_after_recover
         crate::harness::select_field(&nodes, "online") == serde_json::json!([false, false, true, true])
     })
     .await;
-    wait_until("the recovery has finished", async || {
-        let outcome = fixture.workspace.run("recover volume v --from-node node-2 --accept-data-loss").await;
-        outcome.exit_code == Some(0)
+    let command = "recover volume v --from-node node-2 --accept-data-loss";
+    wait_until("the recovery is refused", async || {
+        let outcome = fixture.workspace.run(command).await;
+        assert_ne!(outcome.exit_code, Some(0), "the salvage has started beside a running target");
+        outcome.stderr.contains("--powered-off node-0,node-1")
     })
     .await;
+    // The statement is wrong, so only the expiry of its lease stops the old target.
+    fixture.workspace.run_ok(&format!("{command} --powered-off node-0,node-1")).await;
+    tokio::time::sleep(voldrain_types::control::TARGET_LEASE_DURATION).await;
     let write = start_write(&fixture.host);
     let new_host = overwrite_after_failover(&fixture).await;
     fixture.host.check_stall().await;
