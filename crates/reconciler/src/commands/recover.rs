@@ -170,7 +170,7 @@ pub fn recover_store(
     }
     if request.accept_rollback {
         let is_new = cluster.record.history.is_suspected
-            || recovery.evidence.is_none() && cluster.index.unconfirmed_volumes.is_empty();
+            || !cluster.record.history.has_unheard_nodes() && cluster.index.unconfirmed_volumes.is_empty();
         return Ok(is_new.then(|| Rollback {
             evidence: format!("{actor} has declared it a backup"),
             highest_seen: None,

@@ -72,7 +72,7 @@ pub struct ColdStart {
     pub has_restarted_witness: bool,
     /// How many of them have saved a revision of any lost history that has promoted a member or lowered `min_copies`.
     pub quorum_size: u32,
-    /// Only the leaders since the start of the wait have used this epoch or a later one.
+    /// Only the leaders since the start of the wait have used this epoch, a later one, or a higher volume identifier.
     pub first_epoch: Epoch,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A member is promoted, and `min_copies` is lowered, only after a quorum of the *witnesses* has saved a revision whose
 //! record shows that intent. An earlier store either has the intent too, or lacks a revision that the quorum has saved.
-//! Failovers and drops need no quorum, and neither does a salvage, whose loss the operator has accepted.
+//! Failovers and drops need no quorum. The end of a salvage waits for one, unless too few witnesses are running.
 //!
 //! The witnesses are the nodes that are expected to run. They change by joint consensus, so the first of these changes
 //! after any store is saved by a quorum of the witnesses in that store.
@@ -70,10 +70,14 @@ fn list_missing_witnesses(cluster: &ClusterState) -> Option<Vec<NodeId>> {
     })
 }
 
+pub fn has_running_quorum(cluster: &ClusterState) -> bool {
+    list_missing_witnesses(cluster).is_none()
+}
+
 /// Makes the running nodes the witnesses if they are no quorum, and returns whether it did. No node then
 /// reveals a rollback to an earlier store, so this needs the operator's consent.
 pub fn reset_witnesses(cluster: &mut ClusterState) -> bool {
-    let is_needed = list_missing_witnesses(cluster).is_some();
+    let is_needed = !has_running_quorum(cluster);
     if is_needed {
         cluster.replace_witnesses(choose_witnesses(cluster, &BTreeSet::new()), BTreeSet::new());
     }

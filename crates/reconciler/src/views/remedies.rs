@@ -193,7 +193,9 @@ pub fn describe_unproven_replicas(cluster: &ClusterState, volume: &Volume) -> Op
                     cluster.nodes[node].is_reachable() && is_retirement_final(cluster, *node)
                 }));
         remedies.extend((!retired_names.is_empty()).then(|| format!("uncordon {retired_names}")));
-        (!remedies.is_empty()).then(|| format!("to resume without loss, {}", remedies.join(", or ")))
+        // Only the target's comparison of logs shows whether a further stale member is proven.
+        let caveat = "(a stale replica may be unproven too, above all one that left in the same wave)";
+        (!remedies.is_empty()).then(|| format!("to resume without loss, {} {caveat}", remedies.join(", or ")))
     };
     Some(format!(
         "the replica on {names} may hold writes that the volume lost earlier, and no in-sync replica can be compared \

@@ -356,3 +356,20 @@ fn erased_ephemeral_disks_are_not_awaited_as_witnesses() {
     model.start_node(4);
     model.wait_until("the volume serves", |model| model.get_volume().ready);
 }
+
+#[test]
+fn volume_that_is_created_during_the_wait_serves_until_the_next_cold_start() {
+    let mut model = create_cluster(6);
+    let epoch = model.get_volume().epoch;
+    model.restart_on_store(model.store.clone(), &[], &[0, 1, 3]);
+    (0..4).for_each(|index| model.nodes[index].replica_condition = None);
+    model.apply(vec![build_spec("new", &[0, 1, 3])]).unwrap();
+    let is_ready = |model: &Model| model.core.get_volume("new").unwrap().ready;
+    model.wait_until("the new volume serves", is_ready);
+    model.restart_controller();
+    model.run_for(LONG_TIME);
+    assert!(is_ready(&model));
+    model.assert_volume_waits(epoch, "node-2, node-4, node-5");
+    model.restart_on_store(model.store.clone(), &[], &[0, 1, 3]);
+    assert!(!is_ready(&model));
+}

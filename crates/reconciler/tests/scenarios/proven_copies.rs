@@ -71,6 +71,23 @@ fn replica_that_has_not_reported_to_this_leader_is_no_copy() {
 }
 
 #[test]
+fn disk_of_an_absent_node_with_a_last_copy_is_deleted_only_with_powered_off() {
+    let mut model = Model::new(3, 3);
+    model.add_disk(0);
+    model.create_volume(&[0]);
+    model.kill_node(0);
+    model.run_for(OFFLINE_TIME);
+    let mut delete_disk = |powered_off| {
+        let (disk, action) = (DISK_PATH.into(), api::DiskAction::Delete);
+        let request = api::DiskRequest { disk, action, accept_data_loss: true, powered_off };
+        model.execute(Command::UpdateDisk { node: get_name(0), request })
+    };
+    // The repetition shows that a refusal has not given up the disk.
+    (0..2).for_each(|_| assert_unsafe(delete_disk(false), "--powered-off"));
+    delete_disk(true).unwrap();
+}
+
+#[test]
 fn replica_of_a_node_that_returned_with_another_disk_is_no_copy_after_it_stops() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1]);

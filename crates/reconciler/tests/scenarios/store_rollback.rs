@@ -252,6 +252,27 @@ fn operator_declares_a_rollback_that_nothing_shows_and_can_take_that_back() {
 }
 
 #[test]
+fn rollback_is_declared_again_under_the_same_leader_once_its_recovery_has_ended() {
+    let mut model = create_cluster(6);
+    model.kill_node(0);
+    for expected_count in [1, 2] {
+        // The second command repeats the first.
+        for _ in 0..2 {
+            let request = api::RecoverStoreRequest { accept_rollback: true, ..Default::default() };
+            model.execute(Command::RecoverStore(request)).unwrap();
+            model.run_for(Duration::from_secs(10));
+        }
+        assert_eq!(
+            model.events.iter().filter(|event| event.kind == "store-rollback").count(),
+            expected_count
+        );
+        assert_message_contains(&model, "may be on node-0;");
+        model.execute(build_override()).unwrap();
+        model.wait_until("the volume serves", |model| model.get_volume().ready);
+    }
+}
+
+#[test]
 fn replica_of_a_history_that_diverged_is_not_resynchronized() {
     let mut model = create_cluster(5);
     let backup = model.store.clone();

@@ -25,6 +25,11 @@ impl Model {
         self.execute(Command::SetVolume { volume: self.get_volume().name, request }).unwrap();
     }
 
+    fn freeze_nodes(&mut self, indexes: std::ops::Range<usize>) {
+        let now = self.now;
+        indexes.for_each(|index| self.change_node(index, |node| node.frozen_since = Some(now)));
+    }
+
     fn add_node(&mut self) {
         let index = self.nodes.len();
         self.nodes.push(ModelNode::default());
@@ -415,12 +420,12 @@ fn rollback_to_before_an_override_of_the_quorum_waits_for_the_last_node() {
     check_rollback_beside_last_node(create_settled_cluster(6), Model::assume_store_current);
 }
 
-/// See the known issues in README.md.
-#[test]
-#[should_panic(expected = "the volume continues from an outdated record")]
-fn rollback_to_before_the_upgrade_waits_for_the_last_node() {
+/// Rolls the store and node 2 back to a time at which `upgraded_count` of six nodes ran 0.4.0.
+fn check_rollback_into_the_upgrade(upgraded_count: usize) {
     let mut model = create_previous_cluster(6);
     model.create_volume(&[2, 0, 1]);
+    (0..upgraded_count).for_each(|index| model.restart_node_with(index, |node| node.feature_level = None));
+    model.wait_until_healthy();
     let (backup, epoch) = (model.store.clone(), model.get_volume().epoch);
     let inventory = model.nodes[2].inventory.clone();
     kill_nodes(&mut model, [0, 1, 4, 5]);
@@ -430,10 +435,89 @@ fn rollback_to_before_the_upgrade_waits_for_the_last_node() {
     model.assert_volume_waits(epoch, "node-3");
 }
 
+#[test]
+fn rollback_to_before_the_upgrade_waits_for_the_last_node() {
+    check_rollback_into_the_upgrade(0);
+}
+
 /// See the known issues in README.md.
 #[test]
 #[should_panic(expected = "the volume continues from an outdated record")]
-fn rollback_to_before_a_salvage_waits_for_the_recovered_replica() {
+fn rollback_to_the_middle_of_the_upgrade_waits_for_the_last_node() {
+    check_rollback_into_the_upgrade(1);
+}
+
+#[test]
+fn rollback_to_before_the_upgrade_waits_for_a_member_that_may_have_continued_alone() {
+    let mut model = create_previous_cluster(6);
+    model.create_volume(&[2, 0, 1]);
+    let (backup, epoch) = (model.store.clone(), model.get_volume().epoch);
+    model.freeze_two_members();
+    model.freeze_nodes(3..6);
+    (3..6).for_each(|index| model.close_stream(index));
+    model.request_one_copy();
+    model.wait_until("node 2 serves alone", Model::has_dropped_nodes_0_and_1);
+    model.kill_node(2);
+    (0..6).for_each(|index| model.change_node(index, |node| node.frozen_since = None));
+    model.store = backup;
+    model.start_cold_controller(&[]);
+    model.run_for(LONG_TIME);
+    model.assert_volume_waits(epoch, "node-2");
+}
+
+#[test]
+fn upgrade_of_the_controller_beside_a_dead_node_delays_nothing() {
+    let mut model = create_previous_cluster(6);
+    model.create_volume(&[2, 0, 1]);
+    model.kill_node(5);
+    model.run_for(Duration::from_secs(10));
+    model.start_cold_controller(&[0]);
+    model.run_for(Duration::from_secs(10));
+    for index in 0..3 {
+        model.restart_node_with(index, |node| node.feature_level = None);
+        model.wait_until_healthy();
+    }
+    assert!(!has_warning(&model, REMEDY));
+}
+
+/// Returns seven nodes and a volume with `min_copies` 1, of which only the stale replica on node 0 is reachable.
+fn create_cluster_before_salvage() -> Model {
+    let mut model = Model::new(7, 7);
+    model.create_volumes(vec![api::VolumeSpec { min_copies: Some(1), ..build_spec("volume", &[2, 0, 1]) }]);
+    model.kill_node(0);
+    model.wait_until("node 0 is dropped", |model| model.get_role(0) == Some(Role::Stale));
+    kill_nodes(&mut model, 1..3);
+    model.run_for(Duration::from_secs(10));
+    model.start_node(0);
+    model.run_for(Duration::from_secs(10));
+    model
+}
+
+#[test]
+fn witnesses_reveal_a_rollback_to_before_a_salvage() {
+    let mut model = create_cluster_before_salvage();
+    let backup = model.store.clone();
+    model.recover_volume(0, &[1, 2]).unwrap();
+    model.wait_until("the salvage has ended", |model| model.get_volume().ready);
+    model.restart_on_store(backup, &[], &Vec::from_iter(1..7));
+    assert!(!model.get_volume().ready, "the volume continues from an outdated record");
+    assert!(model.core.get_summary().store_rollback.is_some());
+}
+
+#[test]
+fn salvage_waits_for_the_witnesses_only_while_a_quorum_of_them_is_reachable() {
+    let mut model = create_cluster_before_salvage();
+    model.freeze_nodes(3..7);
+    model.recover_volume(0, &[1, 2]).unwrap();
+    model.run_for(Duration::from_millis(300));
+    assert!(!model.get_volume().ready, "the volume serves before a quorum has saved its salvage");
+    model.wait_until("the salvage has ended", |model| model.get_volume().ready);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the volume continues from an outdated record")]
+fn rollback_to_before_a_salvage_without_a_quorum_waits_for_the_recovered_replica() {
     let mut model = create_settled_cluster(7);
     model.kill_node(0);
     model.wait_until("node 0 is dropped", |model| model.get_role(0) == Some(Role::Stale));

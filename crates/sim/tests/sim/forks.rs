@@ -112,6 +112,7 @@ fn restore_from_a_forked_replica_waits_until_a_retired_replica_is_compared_with_
         restore_on_unproven_replica(world)?;
         let message = world.get_volume(0).unwrap().message.unwrap();
         assert!(message.contains("start node-0") && message.contains("uncordon node-1"), "{message}");
+        assert!(message.contains("a stale replica may be unproven too"), "{message}");
         world.uncordon(&[1])?;
         read_blocks(world)?;
         world.start_node(0);
