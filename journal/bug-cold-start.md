@@ -64,13 +64,34 @@ A model that rechecked the quorum found these:
 | `recheck14-deleted-witnesses-block-quorum-permanently` | After most witnesses had been stopped and deleted, no quorum could ever return. The last such deletion now [needs `--assume-current`](bug-witnesses-reset-without-consent.md) |
 | `recheck10-old-offline-node-blocks-power-loss-recovery` | One node of 0.3.0 prevents the list, and every volume then waited for it. Without the list, a restarted member alone holds no volume |
 
-**What remains.**
+**Narrower rules,** from reading the cases that remained:
 
-| Case | Why |
+| Case | Fix | Cost |
+|---|---|---|
+| A salvage that added no member left no trace on other nodes, even if all of them ran | Every node saves its start, and its end waits for the quorum while one is running | One save on each node, and up to 50 ms |
+| A store from before the upgrade has no witnesses, so a lost history may be on one node | While no recorded node has 0.4.0, any absent node holds the volumes with an absent or restarted member | A power loss in that time waits for every node, or `--assume-current` |
+| A volume that was created during the wait was held too | Its identifier is above the skipped range, so no lost history has it | None |
+
+**Two complete rules were built and rejected.** Both ran against the scenarios of cold starts, witnesses and restores. The count is of 600 volumes on 300 nodes in the
+reconciler's model, after a power loss with one node that stays dead. The current rule holds none of them.
+
+| A volume waits for | Fixes | Holds | Breaks |
+|---|---|---|---|
+| Each absent full member, also a stale one | The override and the salvage | 6 | 5 scenarios. A node that dies while no controller runs never fails over. After a restart of the controller in a wave, which each patch cycle with the embedded store has, the volumes of retired and dead nodes neither catch up nor fail over |
+| Every absent node, if a member is absent or has restarted | All four cases below | 600 | 9 scenarios: those, and the promise that volumes resume after a power loss without unrelated nodes. `replace node` refuses the dead node |
+
+Either makes `--assume-current` a routine command, and that command is just as unsafe after a rollback.
+
+**What remains.** In each row the leader has the same store and gets the same reports in both histories, and must make progress in the second.
+
+| Rollback | The same as |
 |---|---|
-| Two nodes outside the control plane are rolled back with the store | Counting every restarted node as rolled back makes each power loss wait for all nodes. The assumptions allow two unnoticed rollbacks among three replicas, so docs/guarantees.md lists this as an exception |
-| The lost history has a salvage or `--assume-current` | Both exist to continue without the absent nodes |
-| `operator2-idle-absent-node-blocks-power-loss-recovery` still waits | All three other nodes are on the control plane, so the absent one is the only evidence that could exist. A cluster with further nodes resumes |
+| To before `--assume-current`, while the minority that ran it is down. The others were cut off from it, and have saved nothing | Those nodes died while no controller ran. Their volumes must fail over |
+| To before a salvage that ran without a quorum, while its nodes are down. Requiring the quorum would only turn this into the first row | A stale member is down, as in each wave |
+| With two more nodes outside the control plane, while the node of a delta is down. Doubting two only moves the limit to three | A power loss after which one node stays dead. The assumptions allow two unnoticed rollbacks among three replicas, so docs/guarantees.md lists an exception |
+| To the middle of the upgrade, when the older nodes save no announcements, with one more node or with a lower `min_copies` | A power loss beside one dead node of 0.3.0, which `recheck10-old-offline-node-blocks-power-loss-recovery` shows |
+
+`operator2-idle-absent-node-blocks-power-loss-recovery` still waits. All three other nodes are on the control plane, so the absent one is the only evidence that could exist.
 
 **Test.** `cold_start.rs` and `witness_quorum.rs` in the reconciler's scenarios, where the remaining cases and waits are expected to fail, and the simulator's `cold_starts.rs` and
 `run_cold_starts`. On real processes, `check_power_loss` and `spare_controller_that_cannot_detect_copied_etcd_directories_waits_for_witnesses`.
