@@ -24,15 +24,19 @@ model that tested the fix), so a node also leaves the file `stop-requested` and 
 found by a model that tested the operator's tools). If a rollout has such a node, the only controller's or etcd member's machine now
 gets a wave of its own, which costs at most one more wave (`machine_of_the_only_controller_shares_no_wave_with_a_node_that_keeps_no_stop_marker`).
 
-**Open.** Somebody else's orderly reboot in mid command still counts. The command is an arbitrary shell command, and its exit code
-is the only evidence of its success. After 255 or a lost runner, the command's reboot and another one give the same messages. Holding
-every such node would hold each wave of the manual's `ssh … systemctl reboot`. Only `--check` can add evidence.
-A node could stay `unresolved` after a lost runner alone. That was not built: the Kubernetes operator loses its runner with each restart of its pod, and its upgrades must end unattended.
-`reboot_by_somebody_else_after_the_loss_of_the_runner_does_not_count_as_a_patch` is expected to fail.
+**Somebody else's orderly reboot after a lost runner** counted too. That was left at first, because the Kubernetes operator loses its runner with
+each restart of its pod, and its upgrades must end unattended. The operator has evidence of its own, though: the pod's revision. Such a start now stays
+`unresolved` unless a `--check` can judge it, and the operator releases a node whose pod is current
+(`reboot_by_somebody_else_after_the_loss_of_the_runner_does_not_count_as_a_patch`, and the rig's `lost_runner`).
+
+**Open.** Somebody else's orderly reboot within 2 minutes of exit code 255 still counts. The command is an arbitrary shell command, and its exit code
+is the only evidence of its success. A connection that the command's reboot ends, and one that a network fault ends before another reboot, give the same
+exit code and the same messages. Holding every such node would hold each wave of the manual's `ssh … systemctl reboot`. Only `--check` can add evidence.
+`reboot_by_somebody_else_after_exit_code_255_does_not_count_as_a_patch` is expected to fail.
 
 **Cost.** A command that reboots its node and exits with another code than 0 or 255, or whose node takes over 2 minutes
 to stop, fails the rollout. So does 255 after `reboot -f`, or after a stop of an older or ephemeral node during an
-unplanned controller outage.
+unplanned controller outage. Without a `--check`, each command that loses its runner needs `rollout release`.
 
 **Tests.** `node_whose_command_failed_is_done_only_after_the_command_has_succeeded`,
 `pause_of_a_failed_rollout_lasts_until_it_is_resumed`, `each_event_in_each_phase_has_the_outcome_of_the_table`.

@@ -41,7 +41,7 @@ define_string_enum! {
         /// The client has reported `command-started`.
         Executing = "executing",
         /// The runner that started the command no longer holds the claim, and has reported no result.
-        /// Ends when the node restarts, or with the action `retry` or `release`.
+        /// Ends with the action `retry` or `release`. With a `check_command`, it also ends when the node restarts after SIGTERM.
         Unresolved = "unresolved",
         /// The command succeeded, and the node's process has not restarted yet.
         Restarting = "restarting",

@@ -86,6 +86,17 @@ check_upgrade_order() {
     wait_until_upgraded
 }
 
+# The command restarts a pod as the operator's does, and then kills its runner.
+check_lost_runner() {
+    local label=helm-upgrade-0-lost exit_code=0
+    # shellcheck disable=SC2016
+    run_voldrain rollout run --daemon-only --label $label --wave-size 1 --claim-timeout 2s "${STORAGE_NODES[0]}" \
+        --exec 'voldrain-kubernetes restart-storage-pod --release voldrain {node} && kill -KILL $PPID' || exit_code=$?
+    ((exit_code == 137)) || fail "the runner ended with $exit_code, expected SIGKILL"
+    wait_until check_json '.state == "completed" and .nodes[0].phase == "done"' run_voldrain rollout status --label $label
+    wait_until_schedulable
+}
+
 check_read_only() {
     local plugin write_command='dd if=/dev/zero bs=4096 count=1 oflag=direct conv=notrunc,nocreat status=none of='
     format_claim raw ext4 8Mi Block | kubectl apply -f - >/dev/null

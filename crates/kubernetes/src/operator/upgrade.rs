@@ -8,7 +8,7 @@ use k8s_openapi::api::apps::v1::ControllerRevision;
 use k8s_openapi::api::core::v1::Pod;
 use kube::api::{DeleteParams, ListParams, Preconditions};
 use kube::{Api, ResourceExt};
-use voldrain_api::{Rollout, RolloutState};
+use voldrain_api::{Rollout, RolloutAction, RolloutNodePhase, RolloutState};
 
 use super::guard::get_node_name;
 use super::{ClusterSettings, Operator, compute_short_hash, format_selector, repeat_pass};
@@ -51,13 +51,16 @@ pub async fn restart_storage_pod(args: RestartArgs) -> Result<()> {
 }
 
 pub async fn upgrade_forever(operator: &Operator, cluster: &ClusterSettings) {
-    // A rollout's runner waits for a pod that cannot start, so another loop must replace that pod.
+    // A rollout's runner waits for a pod that cannot start, and for a command without a result, so other loops must act.
     tokio::join!(
         repeat_pass("upgrade the storage pods", PASS_INTERVAL, async || {
             upgrade_storage_pods(operator, cluster).await
         }),
         repeat_pass("replace stopped storage pods", PASS_INTERVAL, async || {
             replace_stopped_pods(operator).await
+        }),
+        repeat_pass("release upgraded storage pods", PASS_INTERVAL, async || {
+            release_upgraded_pods(operator).await
         }),
     );
 }
@@ -70,11 +73,13 @@ pub fn is_node_running(pod: &Pod) -> bool {
     })
 }
 
-/// The storage pods of earlier revisions, by whether their nodes are online.
-struct OutdatedPods {
+/// The storage pods that are not being deleted.
+struct StoragePods {
     newest_revision: i64,
-    online: Vec<Pod>,
-    offline: Vec<Pod>,
+    /// Those of the newest revision whose nodes run and are online.
+    current: Vec<Pod>,
+    outdated_online: Vec<Pod>,
+    outdated_offline: Vec<Pod>,
 }
 
 /// Returns the pods of `component`, and the newest revision of their template.
@@ -109,24 +114,41 @@ async fn check_controllers_upgraded(operator: &Operator) -> Result<()> {
     Ok(())
 }
 
-async fn list_outdated_pods(operator: &Operator) -> Result<OutdatedPods> {
-    let (mut outdated_pods, newest) = list_pods_and_revision(operator, "storage").await?;
+async fn list_storage_pods(operator: &Operator) -> Result<StoragePods> {
+    let (mut pods, newest) = list_pods_and_revision(operator, "storage").await?;
     let hash = newest.labels().get(HASH_LABEL).context("the DaemonSet's revision has no hash")?;
-    outdated_pods.retain(|pod| {
-        pod.labels().get(HASH_LABEL) != Some(hash) && pod.metadata.deletion_timestamp.is_none()
-    });
+    pods.retain(|pod| pod.metadata.deletion_timestamp.is_none());
     let nodes = operator.voldrain.list_nodes(&Default::default()).await?;
-    let (online, offline) = outdated_pods
-        .into_iter()
-        .partition(|pod| nodes.iter().any(|node| Some(&*node.name) == get_node_name(pod) && node.online));
-    Ok(OutdatedPods { newest_revision: newest.revision, online, offline })
+    let is_online =
+        |pod: &Pod| nodes.iter().any(|node| Some(&*node.name) == get_node_name(pod) && node.online);
+    let (mut current, outdated): (Vec<_>, _) =
+        pods.into_iter().partition(|pod| pod.labels().get(HASH_LABEL) == Some(hash));
+    current.retain(|pod| is_online(pod) && is_node_running(pod));
+    let (outdated_online, outdated_offline) = outdated.into_iter().partition(is_online);
+    Ok(StoragePods { newest_revision: newest.revision, current, outdated_online, outdated_offline })
+}
+
+/// A runner ends with its operator's pod. A pod of the newest revision then replaces the result of its command.
+async fn release_upgraded_pods(operator: &Operator) -> Result<()> {
+    let rollouts = operator.voldrain.list_rollouts().await?;
+    let is_own = |rollout: &&Rollout| rollout.label.starts_with(LABEL_PREFIX) && !rollout.state.is_finished();
+    for rollout in rollouts.iter().filter(is_own) {
+        for node in rollout.nodes.iter().filter(|node| node.phase == RolloutNodePhase::Unresolved) {
+            let pods = list_storage_pods(operator).await?;
+            if pods.current.iter().any(|pod| get_node_name(pod) == Some(&node.name)) {
+                let action = RolloutAction::Release { node: node.name.clone() };
+                operator.voldrain.update_rollout(&rollout.label, &action).await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Such a pod serves nothing, and a rollback must replace a pod that cannot start. It may also be on a booting machine.
 async fn replace_stopped_pods(operator: &Operator) -> Result<()> {
-    let outdated_pods = list_outdated_pods(operator).await?;
-    operator.are_online_storage_pods_current.store(outdated_pods.online.is_empty(), Ordering::Relaxed);
-    for pod in outdated_pods.offline.iter().filter(|pod| !is_node_running(pod)) {
+    let pods = list_storage_pods(operator).await?;
+    operator.are_online_storage_pods_current.store(pods.outdated_online.is_empty(), Ordering::Relaxed);
+    for pod in pods.outdated_offline.iter().filter(|pod| !is_node_running(pod)) {
         check_controllers_upgraded(operator).await?;
         delete_pod(&Api::default_namespaced(operator.kubernetes.clone()), pod).await?;
     }
@@ -134,7 +156,7 @@ async fn replace_stopped_pods(operator: &Operator) -> Result<()> {
 }
 
 async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) -> Result<()> {
-    let OutdatedPods { newest_revision, online, .. } = list_outdated_pods(operator).await?;
+    let StoragePods { newest_revision, outdated_online: online, .. } = list_storage_pods(operator).await?;
     let node_names: Vec<_> = online.iter().filter_map(get_node_name).map(str::to_owned).collect();
     let pod_uids: String = online.iter().filter_map(|pod| pod.uid()).collect();
 

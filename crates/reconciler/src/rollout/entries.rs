@@ -86,14 +86,15 @@ impl Pass<'_> {
     }
 
     /// Only a restart with SIGTERM, after the last sign of life of the command's runner, can be the command's last effect.
+    /// Somebody else may have caused it, so only a check can then replace the command's result.
     fn advance_unresolved_start(&mut self, rollout: &mut RolloutRecord, index: usize, start_run: RunId) {
-        let step_after_restart = rollout.get_step_after_restart();
+        let has_check = rollout.settings.check_command.is_some();
         let entry = &mut rollout.entries[index];
         let node = &self.cluster.nodes[&entry.node];
         let has_restarted = node.record.run != entry.intermediate_run.unwrap_or(start_run);
         entry.has_crashed |= has_restarted && node.record.has_previous_run_crashed;
-        if has_restarted && !entry.has_timed_out && !entry.has_crashed {
-            (entry.step, entry.message) = (step_after_restart, None);
+        if has_restarted && has_check && !entry.has_timed_out && !entry.has_crashed {
+            (entry.step, entry.message) = (RolloutStep::Checking, None);
             entry.intermediate_run = Some(node.record.run);
             let message =
                 format!("rollout {} counts the restart, and has no result of the command", rollout.label);

@@ -75,6 +75,12 @@ impl RandomRollout {
                 }
             }
         }
+        // Without a check, only the operator can tell that such a command has succeeded.
+        for index in model.list_nodes_in_phase(Phase::Unresolved) {
+            if self.settings.check_command.is_none() && model.get_node(index).online {
+                model.update_rollout(RolloutAction::Release { node: get_name(index) }).unwrap();
+            }
+        }
         for index in model.list_nodes_in_phase(Phase::Checking) {
             let action = RolloutAction::CheckPassed { node: get_name(index), runner: Some(runner.clone()) };
             model.update_rollout(action).unwrap();

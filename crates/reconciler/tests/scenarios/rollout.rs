@@ -176,6 +176,9 @@ fn rollout_resumes_after_restarts_of_the_controller_and_the_client() {
     model.run_for(Duration::from_secs(1));
     model.claim_rollout("successor").unwrap();
     model.run_for(Duration::from_secs(2));
+    assert_eq!(model.list_nodes_in_phase(Phase::Unresolved), wave);
+    model.update_rollout(RolloutAction::Release { node: get_name(wave[0]) }).unwrap();
+    model.run_for(Duration::from_secs(2));
     assert_eq!(
         (model.list_nodes_in_phase(Phase::Done), model.list_nodes_in_phase(Phase::Unresolved)),
         (vec![wave[0]], vec![wave[1]])
@@ -410,6 +413,9 @@ fn lost_runner_releases_only_the_nodes_whose_command_has_not_started() {
     model.terminate_node(wave[0]);
     model.start_node(wave[0]);
     model.restart_controller();
+    model.run_for(Duration::from_secs(10));
+    assert_eq!(model.get_node(wave[0]).state, NodeState::Retired);
+    model.update_rollout(RolloutAction::Release { node: get_name(wave[0]) }).unwrap();
     model.run_for(Duration::from_secs(10));
     assert_eq!((model.list_nodes_in_phase(Phase::Done), model.core.list_drains()), (vec![wave[0]], vec![]));
     assert!(model.get_rollout().message.unwrap().contains("no runner"));

@@ -484,19 +484,41 @@ fn crash_after_the_loss_of_the_runner_does_not_count_as_a_patch() {
 }
 
 #[test]
-fn reboot_after_the_loss_of_the_runner_counts_across_a_change_of_leader() {
+fn reboot_after_the_loss_of_the_runner_counts_with_its_check_across_a_change_of_leader() {
     let events = [Start, LoseRunner, Sigterm, Crash, ChangeLeader, Boot];
-    assert_eq!(Scenario::with_events(Default::default(), &events).describe_settled_node(), "done");
+    let mut scenario = Scenario::with_events(build_check_settings(), &events);
+    assert_eq!(scenario.describe_settled_node(), "checking+");
+    scenario.apply_events(&[Rerun, PassCheck]);
+    assert_eq!(scenario.describe_settled_node(), "done");
 }
 
 /// The command has failed unseen, and somebody else reboots the node. The leader sees what it sees in the test above.
 #[test]
-#[should_panic(expected = "another reboot counts as the command's success")]
 fn reboot_by_somebody_else_after_the_loss_of_the_runner_does_not_count_as_a_patch() {
-    let mut scenario = Scenario::with_events(Default::default(), &[Start, LoseRunner]);
+    for (event, expected) in [(Retry, "draining+"), (Release, "done"), (Succeed, "done"), (Fail, "failed+")] {
+        let mut scenario = Scenario::with_events(Default::default(), &[Start, LoseRunner]);
+        assert_eq!(scenario.describe_settled_node(), "unresolved+");
+        scenario.apply_events(&[Reboot, ChangeLeader]);
+        assert_eq!(
+            scenario.describe_settled_node(),
+            "unresolved+",
+            "another reboot counts as the command's success"
+        );
+        assert!(scenario.model.get_rollout().message.unwrap().contains("`release` counts it as done"));
+        scenario.apply_events(&[event]);
+        assert_eq!(scenario.describe_settled_node(), expected, "{event:?}");
+    }
+}
+
+#[test]
+fn check_that_is_added_after_the_reboot_resolves_a_start_without_a_runner() {
+    let mut scenario = Scenario::with_events(Default::default(), &[Start, LoseRunner, Reboot]);
     assert_eq!(scenario.describe_settled_node(), "unresolved+");
-    scenario.apply_events(&[Reboot]);
-    assert_ne!(scenario.describe_settled_node(), "done", "another reboot counts as the command's success");
+    *scenario.request.settings = build_check_settings();
+    scenario.request.replace_commands = true;
+    scenario.request.runner.as_mut().unwrap().id = "successor".into();
+    scenario.apply_events(&[Rerun]);
+    assert_eq!(scenario.describe_settled_node(), "checking+");
 }
 
 #[test]

@@ -75,6 +75,13 @@ pub async fn wait_for_node_in_phase(workspace: &Workspace, phase: &str) -> Strin
     name.unwrap()
 }
 
+async fn wait_for_unresolved_restart(workspace: &Workspace) {
+    wait_until("the restart does not resolve the start", async || {
+        get_rollout(workspace).await["message"].to_string().contains("unresolved: it has restarted")
+    })
+    .await;
+}
+
 fn send_signal(child: &Child, signal: Signal) {
     kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), signal).unwrap();
 }
@@ -233,9 +240,9 @@ async fn successor_repeats_an_unresolved_start_only_after_a_retry() {
 #[tokio::test]
 async fn successor_takes_over_from_a_killed_runner_whose_command_restarts_the_node_later() {
     let workspace = create_cluster(4).await;
-    let mut first = spawn_held_rollout(&workspace, 1, "--claim-timeout 4s").await;
+    let mut first = spawn_held_rollout(&workspace, 1, "--claim-timeout 4s --check true").await;
     first.kill().await.unwrap();
-    let successor = spawn_rollout(&workspace, "--wave-size 1");
+    let successor = spawn_rollout(&workspace, "--wave-size 1 --check true");
     wait_for_node_in_phase(&workspace, "unresolved").await;
     remove_file(&workspace, "hold");
     wait_for_outcome(successor).await.expect_exit_code(0);
@@ -248,11 +255,13 @@ async fn frozen_runner_starts_nothing_after_its_claim_has_expired() {
     let frozen = spawn_held_rollout(&workspace, 1, "--claim-timeout 4s").await;
     send_signal(&frozen, Signal::STOP);
     remove_file(&workspace, "hold");
-    // The first command restarts its node, which is done only once the claim has expired.
-    wait_for_node_in_phase(&workspace, "done").await;
+    // The first command restarts its node, which is unresolved only once the claim has expired.
+    wait_for_unresolved_restart(&workspace).await;
     send_signal(&frozen, Signal::CONT);
     let outcome = wait_for_outcome(frozen).await.expect_exit_code(3);
     assert!(outcome.stderr.contains("claim on rollout patch has expired"), "{outcome:?}");
+    // The runner has reported the result late.
+    wait_for_node_in_phase(&workspace, "done").await;
     assert_eq!(list_started_nodes(&workspace).len(), 1);
 
     wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
@@ -319,9 +328,11 @@ async fn interrupted_runner_releases_its_claim() {
     let workspace = create_cluster(4).await;
     let interrupted = spawn_held_rollout(&workspace, 1, "--claim-timeout 1h").await;
     send_signal(&interrupted, Signal::TERM);
-    wait_for_node_in_phase(&workspace, "unresolved").await;
+    let node = wait_for_node_in_phase(&workspace, "unresolved").await;
     remove_file(&workspace, "hold");
     wait_for_outcome(interrupted).await.expect_exit_code(3);
+    wait_for_unresolved_restart(&workspace).await;
+    workspace.run_ok(&format!("rollout release --label patch {node}")).await;
     wait_for_outcome(spawn_rollout(&workspace, "--wave-size 1")).await.expect_exit_code(0);
     assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3"]);
 }
@@ -494,6 +505,20 @@ async fn exit_code_255_fails_a_node_that_crashes() {
     assert_eq!(wait_for_node_in_phase(&workspace, "failed").await, "node-0");
 }
 
+/// The connection is lost before the patch. The runner sees what it sees when the command's reboot ends the connection.
+#[tokio::test]
+#[should_panic(expected = "another reboot counts as the command's success")]
+async fn reboot_by_somebody_else_after_exit_code_255_does_not_count_as_a_patch() {
+    let workspace = create_cluster(4).await;
+    let runner = workspace
+        .spawn("rollout run --label patch --wave-size 1 --exec 'echo {node} >started; exit 255' node-0");
+    wait_until("the command has run", async || list_started_nodes(&workspace) == ["node-0"]).await;
+    workspace.run_ok("cluster stop --dir cluster node-0").await;
+    workspace.run_ok("cluster start --dir cluster node-0").await;
+    let outcome = wait_for_outcome(runner).await;
+    assert_ne!(outcome.exit_code, Some(0), "another reboot counts as the command's success");
+}
+
 #[tokio::test]
 async fn exit_code_255_fails_a_node_that_keeps_running_also_if_it_restarts_later() {
     let workspace = create_cluster(4).await;
@@ -533,10 +558,7 @@ async fn timeout_kills_the_descendants_of_a_command_and_abort_waits_for_the_oper
 
     workspace.run_ok("cluster stop --dir cluster node-2").await;
     workspace.run_ok("cluster start --dir cluster node-2").await;
-    wait_until("the restart does not resolve the start", async || {
-        get_rollout(&workspace).await["message"].to_string().contains("unresolved: it has restarted")
-    })
-    .await;
+    wait_for_unresolved_restart(&workspace).await;
     let outcome = workspace.run("rollout abort --label patch").await.expect_exit_code(3);
     assert!(outcome.stderr.contains("node-2 (its command may still stop it"), "{outcome:?}");
     assert_eq!(workspace.get_node("node-2").await["state"], "retired");
