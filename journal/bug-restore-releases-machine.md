@@ -9,4 +9,4 @@ that has not reported may hold volumes that were created since.
 
 **Cost.** The machine of an absent node stays until it reports, or until `replace node` gives it up.
 
-**Test.** `unheard_node_is_neither_drained_nor_evacuated` checks `Node::may_hold_replicas`, which all three call. No scenario of the rig has a restore.
+**Test.** `unheard_node_is_neither_drained_nor_evacuated` checks `Node::may_hold_replicas`, which all three call. No scenario of the rig has a restore with the operator.

@@ -58,13 +58,26 @@ is_pod_deleted() {
     check_json 'all(.items[]; .metadata.deletionTimestamp)' kubectl get pods --field-selector "metadata.name=$1"
 }
 
-# Whether the operator has deleted the stopped pod $1, or waits with that.
+# Whether the operator has deleted the stopped pod $1, or waits with that for $2.
 has_operator_seen_stopped_pod() {
-    [[ $(kubectl logs "$(select_component operator)" --tail -1) == *'replace stopped storage pods: they wait'* ]] || is_pod_deleted "$1"
+    [[ $(kubectl logs "$(select_component operator)" --tail -1) == *"replace stopped storage pods: they wait for $2"* ]] || is_pod_deleted "$1"
+}
+
+# Reboots the machine $1, and requires the operator to keep its outdated pod because it waits for $2.
+reboot_with_outdated_pod() {
+    local pod
+    pod=$(find_pod storage "$1")
+    power_off_machine "$1"
+    # A kubelet reports this state only briefly, while its machine boots.
+    kubectl patch pod "$pod" --subresource status --type json \
+        --patch '[{"op": "replace", "path": "/status/containerStatuses/0/state", "value": {"waiting": {"reason": "PodInitializing"}}}]' >/dev/null
+    wait_until has_operator_seen_stopped_pod "$pod" "$2"
+    ! is_pod_deleted "$pod" >/dev/null || fail "the pod of a rebooting machine is upgraded without waiting for $2"
+    power_on_machine "$1"
 }
 
 check_upgrade_order() {
-    local rollout_count pod node=${STORAGE_NODES[-1]}
+    local rollout_count
     rollout_count=$(run_voldrain rollout status -o json | jq length)
     # Kubernetes updates no pod whose ordinal is below the partition.
     set_controller_partition 3
@@ -73,14 +86,7 @@ check_upgrade_order() {
     check_json "length == $rollout_count" run_voldrain rollout status >/dev/null ||
         fail "the storage pods restart before the controllers"
 
-    pod=$(find_pod storage "$node")
-    power_off_machine "$node"
-    # A kubelet reports this state only briefly, while its machine boots.
-    kubectl patch pod "$pod" --subresource status --type json \
-        --patch '[{"op": "replace", "path": "/status/containerStatuses/0/state", "value": {"waiting": {"reason": "PodInitializing"}}}]' >/dev/null
-    wait_until has_operator_seen_stopped_pod "$pod"
-    ! is_pod_deleted "$pod" >/dev/null || fail "the pod of a rebooting machine is upgraded before the controllers"
-    power_on_machine "$node"
+    reboot_with_outdated_pod "${STORAGE_NODES[-1]}" 'the upgrade of the controllers'
     wait_until_schedulable
     set_controller_partition 0
     wait_until_upgraded
@@ -94,6 +100,36 @@ check_lost_runner() {
         --exec 'voldrain-kubernetes restart-storage-pod --release voldrain {node} && kill -KILL $PPID' || exit_code=$?
     ((exit_code == 137)) || fail "the runner ended with $exit_code, expected SIGKILL"
     wait_until check_json '.state == "completed" and .nodes[0].phase == "done"' run_voldrain rollout status --label $label
+    wait_until_schedulable
+}
+
+has_no_controller() {
+    kubectl exec "$(find_pod csi-node "$1")" -c driver -- sh -c '! ls /sys/class/nvme | grep .'
+}
+
+# The plugin restarts in the 10 s for which its agent keeps idle controllers, so the next device appears without an agent.
+check_idle_plugin() {
+    format_claim idle ext4 64Mi | kubectl apply -f - >/dev/null
+    start_pod first guest-2 idle 'sleep infinity'
+    delete_pod first
+    wait_until check_json '.items | length == 0' kubectl get volumeattachments
+    kubectl delete pod "$(find_pod csi-node guest-2)" >/dev/null
+    start_pod second guest-2 idle 'sleep infinity'
+    delete_pod second
+    # Only an agent removes them.
+    wait_until has_no_controller guest-2
+}
+
+check_drained_rollback() {
+    local node=${STORAGE_NODES[-1]} requests='[.items[].spec.containers[0].resources.requests.memory | select(. == "70Mi")]'
+    drain_node "$node" >/dev/null 2>&1
+    upgrade_chart --set storage.resources.requests.memory=70Mi
+    wait_until check_json 'any(.hold.reason == "nodes-unavailable")' run_voldrain rollout status
+    check_json "$requests | length == 3" kubectl get pods "$(select_component storage)" >/dev/null || fail "expected 3 upgraded pods"
+    helm rollback voldrain --namespace voldrain >/dev/null
+    wait_until check_json "$requests == []" kubectl get pods "$(select_component storage)"
+    kubectl uncordon "$node" >/dev/null
+    wait_until check_json 'all(.state == "completed" or .state == "aborted")' run_voldrain rollout status
     wait_until_schedulable
 }
 
@@ -147,6 +183,7 @@ check_rollback() {
     upgrade_chart --set 'storage.configuration=unknown_key = 1'
     wait_until check_json 'any(.items[].status.containerStatuses[]?; .name == "node" and .restartCount > 0)' \
         kubectl get pods "$(select_component storage)"
+    reboot_with_outdated_pod "$(run_voldrain get nodes -o json | jq -r 'map(select(.online)) | last | .name')" rollout
     helm rollback voldrain --namespace voldrain >/dev/null
     wait_until_upgraded
 }

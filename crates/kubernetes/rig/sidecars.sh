@@ -6,7 +6,7 @@ call_driver() (
     # An upgrade leaves two pods, since neither becomes ready without its sidecars.
     directories=("$RIG"/system/lib/kubelet/pods/*/volumes/kubernetes.io~empty-dir/socket)
     # The whole path is too long for a socket's address.
-    cd "${directories[0]}" &&
+    cd "${DRIVER_DIRECTORY:-${directories[0]}}" &&
         grpcurl -plaintext -authority localhost -import-path "$SOURCE/../proto" -proto csi.proto -d @ \
             "unix:csi.sock" "csi.v1.Controller/$1"
 )

@@ -133,8 +133,17 @@ impl ControllerService {
         Ok(())
     }
 
+    /// After a restore, a read answers from the backup, which may lack the volume or an attachment. A change is refused
+    /// until the nodes have confirmed the record, so this detaches an NQN that no node plugin has.
+    async fn check_volume_confirmed(&self, volume_id: &str) -> Result<(), Status> {
+        let request = api::DetachRequest { host_nqn: format!("{HOST_NQN_PREFIX}none"), force: false };
+        let reference = VolumeHandle::parse(volume_id)?.reference;
+        self.client.detach(&reference, &request).await.map(drop).map_err(convert_error)
+    }
+
     /// Returns once no detached host can write, so that another node may attach the volume.
     async fn detach_volume(&self, request: ControllerUnpublishVolumeRequest) -> Result<(), Status> {
+        self.check_volume_confirmed(&request.volume_id).await?;
         let volume = self.get_volume(&request.volume_id).await?;
         let hosts = volume.attachments.iter().map(|attachment| &attachment.host_nqn);
         // An empty node_id means every node. The attacher names the node's current machine, which after a
@@ -266,8 +275,13 @@ impl controller_server::Controller for ControllerService {
         }
         self.wait_for_condition(&volume, Condition::VolumesReady { volumes: vec![volume.name.clone()] })
             .await?;
+        // The new size was still pending if a replica had to move first.
+        let size_bytes = self.get_volume(&request.volume_id).await?.size_bytes;
+        if size_bytes < sizes.min_bytes {
+            return Err(Status::aborted(format!("the growth of volume {} was cancelled", volume.name)));
+        }
         // For raw block too, so that the claim shows the new size only once the host has seen it.
-        let capacity_bytes = volume.size_bytes as i64;
+        let capacity_bytes = size_bytes as i64;
         Ok(Response::new(ControllerExpandVolumeResponse { capacity_bytes, node_expansion_required: true }))
     }
 

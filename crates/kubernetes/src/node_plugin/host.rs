@@ -277,6 +277,8 @@ impl Host {
         endpoints: &[Endpoint],
     ) -> Result<VolumeDevice> {
         let start_time = Instant::now();
+        // A controller of an earlier process may have created the device, which still needs an agent for its other paths.
+        self.rediscover_paths(endpoints, Duration::ZERO).await?;
         loop {
             let device = find_usable_device(&self.sysfs, uuid, min_size_bytes)?;
             if let Some(device) = device.filter(|device| Path::new(&device.device).exists()) {

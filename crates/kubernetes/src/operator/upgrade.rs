@@ -8,7 +8,7 @@ use k8s_openapi::api::apps::v1::ControllerRevision;
 use k8s_openapi::api::core::v1::Pod;
 use kube::api::{DeleteParams, ListParams, Preconditions};
 use kube::{Api, ResourceExt};
-use voldrain_api::{Rollout, RolloutAction, RolloutNodePhase, RolloutState};
+use voldrain_api::{HoldReason, Rollout, RolloutAction, RolloutNodePhase, RolloutState};
 
 use super::guard::get_node_name;
 use super::{ClusterSettings, Operator, compute_short_hash, format_selector, repeat_pass};
@@ -51,7 +51,7 @@ pub async fn restart_storage_pod(args: RestartArgs) -> Result<()> {
 }
 
 pub async fn upgrade_forever(operator: &Operator, cluster: &ClusterSettings) {
-    // A rollout's runner waits for a pod that cannot start, and for a command without a result, so other loops must act.
+    // A rollout's runner waits for a pod that cannot start, for a command without a result and for its last nodes, so other loops must act.
     tokio::join!(
         repeat_pass("upgrade the storage pods", PASS_INTERVAL, async || {
             upgrade_storage_pods(operator, cluster).await
@@ -59,8 +59,8 @@ pub async fn upgrade_forever(operator: &Operator, cluster: &ClusterSettings) {
         repeat_pass("replace stopped storage pods", PASS_INTERVAL, async || {
             replace_stopped_pods(operator).await
         }),
-        repeat_pass("release upgraded storage pods", PASS_INTERVAL, async || {
-            release_upgraded_pods(operator).await
+        repeat_pass("continue the rollout of the storage pods", PASS_INTERVAL, async || {
+            unblock_rollouts(operator).await
         }),
     );
 }
@@ -128,20 +128,48 @@ async fn list_storage_pods(operator: &Operator) -> Result<StoragePods> {
     Ok(StoragePods { newest_revision: newest.revision, current, outdated_online, outdated_offline })
 }
 
-/// A runner ends with its operator's pod. A pod of the newest revision then replaces the result of its command.
-async fn release_upgraded_pods(operator: &Operator) -> Result<()> {
+async fn unblock_rollouts(operator: &Operator) -> Result<()> {
     let rollouts = operator.voldrain.list_rollouts().await?;
     let is_own = |rollout: &&Rollout| rollout.label.starts_with(LABEL_PREFIX) && !rollout.state.is_finished();
     for rollout in rollouts.iter().filter(is_own) {
-        for node in rollout.nodes.iter().filter(|node| node.phase == RolloutNodePhase::Unresolved) {
-            let pods = list_storage_pods(operator).await?;
-            if pods.current.iter().any(|pod| get_node_name(pod) == Some(&node.name)) {
-                let action = RolloutAction::Release { node: node.name.clone() };
-                operator.voldrain.update_rollout(&rollout.label, &action).await?;
-            }
+        let pods = list_storage_pods(operator).await?;
+        // A runner ends with its operator's pod. A pod of the newest revision then replaces the result of its command.
+        let upgraded_nodes = rollout.nodes.iter().filter(|node| {
+            node.phase == RolloutNodePhase::Unresolved
+                && pods.current.iter().any(|pod| get_node_name(pod) == Some(&node.name))
+        });
+        let releases = upgraded_nodes.map(|node| RolloutAction::Release { node: node.name.clone() });
+        // The nodes that it has restarted get a later revision only from the next rollout, which has its last nodes too.
+        let is_superseded = rollout.state == RolloutState::Running
+            && rollout.hold.as_ref().is_some_and(|hold| hold.reason == HoldReason::NodesUnavailable)
+            && !rollout.label.starts_with(&format_label_prefix(pods.newest_revision));
+        for action in releases.chain(is_superseded.then_some(RolloutAction::Abort)) {
+            operator.voldrain.update_rollout(&rollout.label, &action).await?;
         }
     }
     Ok(())
+}
+
+/// Fails while the rollout of `revision` is stopped or waits for a pod, since that revision may be unable to start.
+async fn check_revision_advances(operator: &Operator, revision: i64) -> Result<()> {
+    let rollouts = operator.voldrain.list_rollouts().await?;
+    for rollout in rollouts.iter().filter(|rollout| rollout.label.starts_with(&format_label_prefix(revision)))
+    {
+        let is_restarting = rollout.nodes.iter().any(|node| node.phase == RolloutNodePhase::Restarting);
+        let is_stopped =
+            matches!(rollout.state, RolloutState::Paused | RolloutState::Failed | RolloutState::Aborted);
+        ensure!(
+            !is_restarting && !is_stopped,
+            "they wait for rollout {}, which is {}",
+            rollout.label,
+            rollout.state
+        );
+    }
+    Ok(())
+}
+
+fn format_label_prefix(revision: i64) -> String {
+    format!("{LABEL_PREFIX}{revision}-")
 }
 
 /// Such a pod serves nothing, and a rollback must replace a pod that cannot start. It may also be on a booting machine.
@@ -150,6 +178,7 @@ async fn replace_stopped_pods(operator: &Operator) -> Result<()> {
     operator.are_online_storage_pods_current.store(pods.outdated_online.is_empty(), Ordering::Relaxed);
     for pod in pods.outdated_offline.iter().filter(|pod| !is_node_running(pod)) {
         check_controllers_upgraded(operator).await?;
+        check_revision_advances(operator, pods.newest_revision).await?;
         delete_pod(&Api::default_namespaced(operator.kubernetes.clone()), pod).await?;
     }
     Ok(())
@@ -161,7 +190,7 @@ async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) ->
     let pod_uids: String = online.iter().filter_map(|pod| pod.uid()).collect();
 
     // A node that was down during a revision's rollout gets a rollout of its own when it returns.
-    let revision_prefix = format!("{LABEL_PREFIX}{newest_revision}-");
+    let revision_prefix = format_label_prefix(newest_revision);
     let label = format!("{revision_prefix}{}", compute_short_hash(&pod_uids));
     let is_final = |rollout: &Rollout| {
         rollout.label == label

@@ -1,0 +1,14 @@
+# The operator gave a rebooting machine the pod of a bad upgrade
+
+**Found by** a model that tested the clients and connectors: `clients4-paused-upgrade-replaces-rebooted-pod`.
+
+**Symptom.** While the rollout of a revision that could not start was paused, each machine that rebooted lost its working pod.
+
+**Cause.** The operator replaces every outdated pod that does not run, so that `helm rollback` works. A booting pod looks the same.
+
+**Fix.** It replaces none while the newest revision's rollout is paused, failed or aborted, or waits for a pod's restart. A rollback is a newer revision, without such a rollout.
+Judging by the pod's status was rejected: a pod that is unschedulable or lacks a mount never reaches `CrashLoopBackOff`.
+
+**Cost.** After an abort, an outdated pod that cannot start stays until you delete it or upgrade again.
+
+**Test.** The rig's `rollback`.
