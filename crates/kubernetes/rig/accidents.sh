@@ -164,3 +164,41 @@ check_standby() {
     wait_until_schedulable
     wait_until check_json '.status.readyReplicas == 3' kubectl get statefulset voldrain-controller
 }
+
+# The backup lacks the secret of guest-1, and the node of a deleted Machine.
+check_outdated_backup() {
+    local node host_nqn
+    host_nqn=$(kubectl get csinode guest-1 -o 'jsonpath={.spec.drivers[0].nodeID}')
+    run_voldrain delete host "$host_nqn" >/dev/null
+    run_voldrain backup store - >"$RIG/store.backup"
+    kubectl scale statefulset voldrain-controller --replicas 0 >/dev/null
+    kubectl wait pod voldrain-controller-0 --for delete --timeout 120s >/dev/null
+    "$BINARY_DIRECTORY/voldrain" controller restore "$RIG/store.backup" --data-dir "$RIG/system/lib/voldrain/controller" --force >/dev/null
+    kubectl apply -f - >/dev/null <<YAML
+{apiVersion: cluster.x-k8s.io/v1beta2, kind: Machine, metadata: {name: later, finalizers: [voldrain.io/rig],
+ annotations: {pre-terminate.delete.hook.machine.cluster.x-k8s.io/voldrain: voldrain-operator, voldrain.io/node: later}}}
+YAML
+    kubectl delete machine later --wait=false >/dev/null
+    for node in "${STORAGE_NODES[@]}"; do ip link set "$node" nomaster; done
+    kubectl scale statefulset voldrain-controller --replicas 1 >/dev/null
+    wait_until check_json 'any(.unconfirmed)' run_voldrain get nodes
+    # Several passes of the operator.
+    sleep 5
+    check_json "$HAS_HOOK_FILTER" kubectl get machine later >/dev/null || fail "a Machine is released before the nodes have reported"
+    for node in "${STORAGE_NODES[@]}"; do ip link set "$node" master bridge0; done
+    wait_until check_json "$HAS_HOOK_FILTER | not" kubectl get machine later
+    wait_until_schedulable
+    wait_until check_json 'length == 2 and all(.has_secret)' run_voldrain get hosts
+}
+
+# A pod with the name of an etcd member stands in for one.
+check_eviction_order() {
+    local node=${STORAGE_NODES[0]}
+    kubectl run voldrain-etcd-0-0 --image example.org/voldrain:1 --image-pull-policy Never \
+        --overrides "{\"spec\": {\"nodeName\": \"$node\", \"hostNetwork\": true}}" --command -- voldrain-kubernetes guard >/dev/null
+    kubectl cordon "$node" >/dev/null
+    expect_refusal 'has retired the node' evict_pod voldrain-etcd-0-0
+    kubectl drain "$node" --ignore-daemonsets --delete-emptydir-data --force --timeout 120s >/dev/null 2>&1
+    kubectl uncordon "$node" >/dev/null
+    wait_until_schedulable
+}

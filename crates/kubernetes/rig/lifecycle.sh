@@ -104,16 +104,35 @@ check_lost_runner() {
 }
 
 has_no_controller() {
-    kubectl exec "$(find_pod csi-node "$1")" -c driver -- sh -c '! ls /sys/class/nvme | grep .'
+    local controllers
+    controllers=$(kubectl exec "$(find_pod csi-node "$1")" -c driver -- ls /sys/class/nvme) && [ -z "$controllers" ]
 }
 
-# The plugin restarts in the 10 s for which its agent keeps idle controllers, so the next device appears without an agent.
+# Sets the value of the label `absent` that the node plugins select, which no machine has. null removes the selector.
+set_plugin_selector() {
+    kubectl patch daemonset voldrain-csi-node --patch "{\"spec\": {\"template\": {\"spec\": {\"nodeSelector\": {\"absent\": $1}}}}}" >/dev/null
+}
+
+# The plugin starts beside idle controllers, so the next device appears without an agent.
 check_idle_plugin() {
+    local host_nqn
+    host_nqn=$(kubectl get csinode guest-2 -o 'jsonpath={.spec.drivers[0].nodeID}')
     format_claim idle ext4 64Mi | kubectl apply -f - >/dev/null
     start_pod first guest-2 idle 'sleep infinity'
+    # This volume keeps the controllers until the plugin has stopped.
+    run_voldrain create volume everywhere --size 8MiB --replicas 4 >/dev/null
+    run_voldrain attach everywhere --host "$host_nqn" >/dev/null
     delete_pod first
     wait_until check_json '.items | length == 0' kubectl get volumeattachments
-    kubectl delete pod "$(find_pod csi-node guest-2)" >/dev/null
+    set_plugin_selector '"true"'
+    wait_until check_json '.items | length == 0' kubectl get pods "$(select_component csi-node)"
+    run_voldrain detach everywhere --host "$host_nqn" >/dev/null
+    run_voldrain delete volume everywhere >/dev/null
+    set_plugin_selector null
+    wait_until check_json '[.items[].spec.drivers[]?] | length == 2' kubectl get csinodes
+    kubectl rollout status daemonset voldrain-csi-node --timeout 300s >/dev/null
+    ! has_no_controller guest-2 >/dev/null || fail "guest-2 has no idle controller"
+
     start_pod second guest-2 idle 'sleep infinity'
     delete_pod second
     # Only an agent removes them.
@@ -121,7 +140,11 @@ check_idle_plugin() {
 }
 
 check_drained_rollback() {
-    local node=${STORAGE_NODES[-1]} requests='[.items[].spec.containers[0].resources.requests.memory | select(. == "70Mi")]'
+    local label node=${STORAGE_NODES[-1]} requests='[.items[].spec.containers[0].resources.requests.memory | select(. == "70Mi")]'
+    # An earlier installation has aborted a rollout of the next revision's number.
+    label=helm-upgrade-$(kubectl get controllerrevisions "$(select_component storage)" -o json | jq '[.items[].revision] | max + 1')-former
+    expect_refusal 'command failed' run_voldrain rollout run --label "$label" --wave-size 1 --exec false "$node"
+    run_voldrain rollout abort --label "$label" >/dev/null
     drain_node "$node" >/dev/null 2>&1
     upgrade_chart --set storage.resources.requests.memory=70Mi
     wait_until check_json 'any(.hold.reason == "nodes-unavailable")' run_voldrain rollout status

@@ -75,7 +75,8 @@ pub fn is_node_running(pod: &Pod) -> bool {
 
 /// The storage pods that are not being deleted.
 struct StoragePods {
-    newest_revision: i64,
+    /// Starts the label of each rollout of the newest revision.
+    revision_prefix: String,
     /// Those of the newest revision whose nodes run and are online.
     current: Vec<Pod>,
     outdated_online: Vec<Pod>,
@@ -125,7 +126,10 @@ async fn list_storage_pods(operator: &Operator) -> Result<StoragePods> {
         pods.into_iter().partition(|pod| pod.labels().get(HASH_LABEL) == Some(hash));
     current.retain(|pod| is_online(pod) && is_node_running(pod));
     let (outdated_online, outdated_offline) = outdated.into_iter().partition(is_online);
-    Ok(StoragePods { newest_revision: newest.revision, current, outdated_online, outdated_offline })
+    // The numbers start again after a reinstallation, which keeps the rollouts in the control store.
+    let uid_hash = compute_short_hash(&newest.uid().unwrap_or_default());
+    let revision_prefix = format!("{LABEL_PREFIX}{}-{uid_hash:.6}", newest.revision);
+    Ok(StoragePods { revision_prefix, current, outdated_online, outdated_offline })
 }
 
 async fn unblock_rollouts(operator: &Operator) -> Result<()> {
@@ -142,7 +146,7 @@ async fn unblock_rollouts(operator: &Operator) -> Result<()> {
         // The nodes that it has restarted get a later revision only from the next rollout, which has its last nodes too.
         let is_superseded = rollout.state == RolloutState::Running
             && rollout.hold.as_ref().is_some_and(|hold| hold.reason == HoldReason::NodesUnavailable)
-            && !rollout.label.starts_with(&format_label_prefix(pods.newest_revision));
+            && !rollout.label.starts_with(&pods.revision_prefix);
         for action in releases.chain(is_superseded.then_some(RolloutAction::Abort)) {
             operator.voldrain.update_rollout(&rollout.label, &action).await?;
         }
@@ -150,11 +154,10 @@ async fn unblock_rollouts(operator: &Operator) -> Result<()> {
     Ok(())
 }
 
-/// Fails while the rollout of `revision` is stopped or waits for a pod, since that revision may be unable to start.
-async fn check_revision_advances(operator: &Operator, revision: i64) -> Result<()> {
+/// Fails while the rollout of `revision_prefix` is stopped or waits for a pod, since that revision may be unable to start.
+async fn check_revision_advances(operator: &Operator, revision_prefix: &str) -> Result<()> {
     let rollouts = operator.voldrain.list_rollouts().await?;
-    for rollout in rollouts.iter().filter(|rollout| rollout.label.starts_with(&format_label_prefix(revision)))
-    {
+    for rollout in rollouts.iter().filter(|rollout| rollout.label.starts_with(revision_prefix)) {
         let is_restarting = rollout.nodes.iter().any(|node| node.phase == RolloutNodePhase::Restarting);
         let is_stopped =
             matches!(rollout.state, RolloutState::Paused | RolloutState::Failed | RolloutState::Aborted);
@@ -168,29 +171,24 @@ async fn check_revision_advances(operator: &Operator, revision: i64) -> Result<(
     Ok(())
 }
 
-fn format_label_prefix(revision: i64) -> String {
-    format!("{LABEL_PREFIX}{revision}-")
-}
-
 /// Such a pod serves nothing, and a rollback must replace a pod that cannot start. It may also be on a booting machine.
 async fn replace_stopped_pods(operator: &Operator) -> Result<()> {
     let pods = list_storage_pods(operator).await?;
     operator.are_online_storage_pods_current.store(pods.outdated_online.is_empty(), Ordering::Relaxed);
     for pod in pods.outdated_offline.iter().filter(|pod| !is_node_running(pod)) {
         check_controllers_upgraded(operator).await?;
-        check_revision_advances(operator, pods.newest_revision).await?;
+        check_revision_advances(operator, &pods.revision_prefix).await?;
         delete_pod(&Api::default_namespaced(operator.kubernetes.clone()), pod).await?;
     }
     Ok(())
 }
 
 async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) -> Result<()> {
-    let StoragePods { newest_revision, outdated_online: online, .. } = list_storage_pods(operator).await?;
+    let StoragePods { revision_prefix, outdated_online: online, .. } = list_storage_pods(operator).await?;
     let node_names: Vec<_> = online.iter().filter_map(get_node_name).map(str::to_owned).collect();
     let pod_uids: String = online.iter().filter_map(|pod| pod.uid()).collect();
 
     // A node that was down during a revision's rollout gets a rollout of its own when it returns.
-    let revision_prefix = format_label_prefix(newest_revision);
     let label = format!("{revision_prefix}{}", compute_short_hash(&pod_uids));
     let is_final = |rollout: &Rollout| {
         rollout.label == label

@@ -164,7 +164,8 @@ webhooks:
     namespaceSelector:
       matchLabels: {kubernetes.io/metadata.name: {{ .Release.Namespace }}}
     matchConditions:
-      - {name: is-guard, expression: "request.name.startsWith('{{ .Release.Name }}-guard-')"}
+      - name: is-guard-or-control-plane
+        expression: "['guard', 'controller', 'etcd'].exists(component, request.name.startsWith('{{ .Release.Name }}-' + component + '-'))"
     rules:
       - {apiGroups: [""], apiVersions: [v1], resources: [pods/eviction], operations: [CREATE]}
 ---

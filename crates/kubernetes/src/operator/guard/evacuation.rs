@@ -152,13 +152,15 @@ impl Guard {
     pub(super) async fn reconcile_machine_hooks(&self, storage_nodes: &HashMap<&str, &api::Node>) {
         let Some(machines) = &self.machines else { return };
         let (client, nodes) = (&self.operator.kubernetes, self.nodes.state());
+        // voldrain does not answer, its store is lost, or it is a backup that may lack a node.
+        let is_list_incomplete =
+            storage_nodes.is_empty() || storage_nodes.values().any(|node| node.unconfirmed);
         for node in &nodes {
             let (Some(machine), name) = (machines.find_machine(node), node.name_any()) else { continue };
             let is_held = match storage_nodes.get(&*name) {
                 _ if self.is_store_node(node) => true,
                 Some(storage_node) => !(self.is_leaving(node) && is_evacuated(storage_node)),
-                // voldrain does not answer, or its store is lost.
-                None if storage_nodes.is_empty() && !self.is_storage_node(node) => continue,
+                None if is_list_incomplete && !self.is_storage_node(node) => continue,
                 None => self.is_storage_node(node),
             };
             machines.set_hook(client, &machine, is_held.then_some(&name)).await;
@@ -172,7 +174,7 @@ impl Guard {
                     !is_evacuated(storage_node)
                         && !successor.is_some_and(|node| is_running_on(storage_node, &node))
                 }
-                None => storage_nodes.is_empty(),
+                None => is_list_incomplete,
             };
             machines.set_hook(client, &machine, is_held.then_some(&name)).await;
         }

@@ -1,4 +1,4 @@
-//! Answers the API server about each eviction in the release's namespace.
+//! Answers the API server about each eviction of a guard, a controller or an etcd member.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
+use k8s_openapi::api::core::v1::Node;
 use k8s_openapi::api::policy::v1::Eviction;
 use kube::ResourceExt;
 use kube::core::DynamicObject;
@@ -41,17 +42,35 @@ fn describe_wait(node: &str, subject: &str, remaining_count: u64, blockers: &[Bl
 }
 
 impl Guard {
+    /// A drain takes the retirement first, and then the budgets of etcd and the controllers. Concurrent drains
+    /// that took them in another order would each wait for the other.
+    async fn decide_control_plane_eviction(&self, node: &Node) -> Result<Decision> {
+        // An autoscaler may evict the guard only after the other pods.
+        if !is_cordoned(node) || !self.is_storage_node(node) || self.is_leaving(node) {
+            return Ok(Decision::Allow);
+        }
+        let name = node.name_any();
+        let condition = Condition::NodesDrained { nodes: vec![name.clone()], retire: true };
+        Ok(match self.operator.voldrain.wait_until(&condition, RETIREMENT_TIMEOUT).await?.satisfied {
+            true => Decision::Allow,
+            false => Decision::Wait(format!(
+                "this pod leaves {name} after its guard pod's eviction has retired the node"
+            )),
+        })
+    }
+
     async fn decide_eviction(&self, pod_name: &str, is_dry_run: bool) -> Result<Decision> {
         let Some(pod) = self.pod_api.get_opt(pod_name).await? else { return Ok(Decision::Allow) };
-        let (Some(id), Some(name)) = (pod.labels().get(ID_LABEL), get_node_name(&pod)) else {
-            return Ok(Decision::Allow);
-        };
+        let Some(name) = get_node_name(&pod) else { return Ok(Decision::Allow) };
         let node = self.node_api.get(name).await?;
         // Anyone may call the webhook, so it acts only on what the API server confirms. A dry run cordons
         // nothing, and then meets the budget.
         if is_dry_run {
             return Ok(Decision::Allow);
         }
+        let Some(id) = pod.labels().get(ID_LABEL) else {
+            return self.decide_control_plane_eviction(&node).await;
+        };
         if !is_cordoned(&node) {
             return Ok(Decision::Wait(format!(
                 "the storage node {name} is retired only while it is cordoned"
