@@ -169,7 +169,7 @@ check_standby() {
 check_outdated_backup() {
     local node host_nqn
     host_nqn=$(kubectl get csinode guest-1 -o 'jsonpath={.spec.drivers[0].nodeID}')
-    run_voldrain delete host "$host_nqn" >/dev/null
+    run_voldrain delete host "$host_nqn" --force >/dev/null
     run_voldrain backup store - >"$RIG/store.backup"
     kubectl scale statefulset voldrain-controller --replicas 0 >/dev/null
     kubectl wait pod voldrain-controller-0 --for delete --timeout 120s >/dev/null
