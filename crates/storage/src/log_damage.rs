@@ -13,7 +13,7 @@ use crate::{Entry, Lineage, Operation, Record, ReplicaState};
 enum Progress {
     /// No entry has followed the hole. `had_lost_records` is the replica's state before the hole.
     Unknown { had_lost_records: bool },
-    /// These consecutive entries follow the hole. None of them is known to be committed yet.
+    /// These consecutive entries follow the hole. The position before them is not known to be committed yet.
     Disconnected(Vec<Entry>),
     /// The log continues behind a gap.
     Reconnected,
@@ -89,18 +89,18 @@ impl LogDamage {
 }
 
 impl Progress {
-    /// Continues the log at the first entry after the hole, if `committed` includes that entry.
+    /// Continues the log at the first entry after the hole, if `committed` includes the position that it skips to.
     fn reconnect(&mut self, state: &ReplicaState, committed: SequenceNumber) -> Vec<Record> {
         let Self::Disconnected(entries) = self else { return Vec::new() };
         let Entry { position, operation } = &entries[0];
-        if position.sequence > committed {
-            return Vec::new();
-        }
         // Only the first entry of an epoch, which changes no block, has a predecessor in another epoch.
         let to = match operation {
             Operation::StartEpoch => *position,
             _ => Position { sequence: SequenceNumber(position.sequence.0 - 1), ..*position },
         };
+        if to.sequence > committed {
+            return Vec::new();
+        }
         let later_entries = entries.drain(..).filter(|entry| entry.position > to);
         let appends = later_entries.map(|entry| Record::Append { entry, committed });
         let commit = state.find_proven_sequence(to).map(Record::Commit);

@@ -428,6 +428,49 @@ fn corrupt_log_frame_costs_only_its_own_write() {
     assert_eq!(read_blocks(&mut store, REPLICA, 2..3), Ok(build_data(3, 1)));
 }
 
+/// Returns a store that has lost the frame of entry 2. Its log ends with entry 3, which commits through `committed`.
+fn open_store_with_entry_after_hole(committed: SequenceNumber) -> Store {
+    let (disk, mut store) = create_store(1);
+    for (block, committed) in [(0, SequenceNumber(0)), (1, SequenceNumber(1)), (2, committed)] {
+        let entry = build_entry(&store, REPLICA, build_write(block, 1, block + 1));
+        store.submit_record(REPLICA, Record::Append { entry, committed });
+        store.run_requests();
+    }
+    drop(store);
+    // The first two frames have one block each, and each write has two.
+    overwrite_file(&disk, "journal-0", 4 * 4096 + 30, &[0xff; 4]);
+    reopen_after_power_loss(&disk, open_store(&disk))
+}
+
+#[test]
+fn uncommitted_entry_after_a_corrupt_log_frame_stays_in_the_tail() {
+    let mut store = open_store_with_entry_after_hole(SequenceNumber(2));
+    let state = store.get_state(REPLICA).unwrap();
+    assert_eq!((state.committed.sequence.0, state.get_last_position().sequence.0), (2, 3));
+    assert!(state.has_lost_records);
+    assert_eq!(state.gaps, [Gap { blocks: ALL_BLOCKS, after: SequenceNumber(1) }]);
+    store.submit_record(REPLICA, Record::Commit(SequenceNumber(3)));
+    assert_eq!(read_blocks(&mut store, REPLICA, 2..3), Ok(build_data(3, 1)));
+}
+
+#[test]
+fn entry_of_a_corrupt_log_frame_counts_as_committed_only_if_a_later_record_says_so() {
+    let store = open_store_with_entry_after_hole(SequenceNumber(1));
+    assert!(store.get_state(REPLICA).unwrap().committed.sequence < SequenceNumber(2));
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the intact entry is lost")]
+fn entry_that_was_in_flight_beside_that_of_a_corrupt_log_frame_is_kept_for_a_salvage() {
+    let store = open_store_with_entry_after_hole(SequenceNumber(1));
+    assert_eq!(
+        store.get_state(REPLICA).unwrap().get_last_position().sequence.0,
+        3,
+        "the intact entry is lost"
+    );
+}
+
 #[test]
 fn frames_after_a_long_damaged_range_of_the_log_are_found() {
     let (disk, mut store) = create_store_with(1, StoreConfig::default());
