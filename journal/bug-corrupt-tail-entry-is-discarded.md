@@ -4,8 +4,10 @@
 
 **Cause.** A store that opened truncated a tail before its first entry with corrupt data. That suits only the cases in which another member has the entries.
 
-**Fix.** The store keeps those entries with their original checksums, and each start marks the first. The replica describes them apart from its tail and never sends them, because an entry cannot mark a block as corrupt. So an ordinary epoch discards them as before. A salvage counts them, and its commit leaves only the damaged blocks corrupt.
+**Fix.** The store keeps those entries with their original checksums, and each start marks the first. The replica describes them apart from its tail and never sends them, because an entry cannot mark a block as corrupt. So an ordinary epoch that can send them again discards them. A salvage counts them, and its commit leaves only the damaged blocks corrupt.
 
-**Cost.** Such a block fails after `recover volume` even if its write was never acknowledged. One tagged field in the log summary. An older target ignores it, and loses the entries as before.
+**A restore discarded them too** (`core4-restore-discards-damaged-tail`, by a model that tested the core part). Its skip left them to a copy, but they preceded the delta's start, so no member had them. Every skip now commits the damaged entries that are proven committed. The store reports their corrupt blocks, so that a catch-up repairs them without a read.
 
-**Tests.** `salvage_keeps_the_intact_blocks_of_a_tail_entry_with_a_corrupt_block` and `damaged_tail_is_replaced_by_the_intact_one_of_another_member`.
+**Cost.** Such a block fails after `recover volume` even if its write was never acknowledged. After a restore, its read waits while an absent member may have it, as for any corrupt block. One tagged field in the log summary. An older target ignores it, and loses the entries as before.
+
+**Tests.** `salvage_keeps_the_intact_blocks_of_a_tail_entry_with_a_corrupt_block`, `damaged_tail_is_replaced_by_the_intact_one_of_another_member`, `restore_keeps_the_intact_blocks_of_a_damaged_tail_that_precedes_its_delta` and `catch_up_repairs_the_corrupt_block_of_a_damaged_tail_without_a_read`.

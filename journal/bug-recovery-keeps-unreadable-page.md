@@ -10,6 +10,8 @@
 
 After that salvage, the replica with the page copies its blocks as corrupt. Writeback did not count such copies as a repair, so the replica failed about 20 s later, and the volume waited if no other node could take a copy (`recheck13-salvaged-volume-fails-on-unreadable-page`). Writeback now replaces an unreadable leaf if its changes cover every block, and each would replace the leaf's highest stamp. The result is then the same as with a readable leaf, so the rule needs no consent. The tests are `unreadable_leaf_is_replaced_once_*` and `corrupt_copies_do_not_replace_an_unreadable_leaf_that_may_have_an_intact_block`.
 
+The replica still fails if the leaf has its last write, whose stamp equals that of the corrupt copies, or if the page is a group page. Both repeat on the real programs. Accepting an equal stamp would also give up an intact write whose other copy is corrupt, without any salvage, and the store cannot tell the two apart. `replica_whose_last_write_is_in_its_unreadable_leaf_stays_usable_after_a_salvage` is expected to fail.
+
 If every full replica has such a page, the salvage ends from no node (`recheck13-salvage-never-ends-with-two-unreadable-pages`). The target would have to replace its page once a source covers its lost stamps. There was no time for that, and `salvage_ends_if_each_member_has_another_unreadable_leaf` is expected to fail.
 
 **Open.** No fix was attempted. The engine would have to treat that page as corrupt on the operator's consent, and resume a failed replica.

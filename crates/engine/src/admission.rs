@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_disk_io::{Operation, WriteData};
-use voldrain_storage::{LogIndex, Record, ReplicaState};
+use voldrain_storage::{LogIndex, Record, ReplicaState, StoreEvent};
 use voldrain_types::{BLOCK_SIZE, LONG_WAIT_THRESHOLD, ReplicaId, SequenceNumber, Timestamp, VolumeId};
 
 use crate::changes::Change;
@@ -185,7 +185,20 @@ pub fn log_action(
         data,
         acknowledgement,
     );
+    let may_commit_damaged_entry = matches!(action, Action::Apply(Record::Commit(_)))
+        && context
+            .replicas
+            .get_replica(id)
+            .is_some_and(|replica| replica.state.first_damaged_entry.is_some());
     apply_logged_action(context, id, action, source);
+    if may_commit_damaged_entry && let Some(replica) = context.replicas.get_replica(id) {
+        let lost_blocks = replica.lost_blocks.iter().cloned();
+        context.events.extend(lost_blocks.map(|blocks| StoreEvent::BlocksUnreadable {
+            replica: id,
+            volume,
+            blocks,
+        }));
+    }
 }
 
 /// Why a record waits.
@@ -308,7 +321,7 @@ impl Admission {
                 if let Record::Install { extents, source, .. } = record {
                     DataSource::Logged.list_install_changes(extents, source.as_ref(), &mut add_change);
                 }
-                // From the first damaged entry on, the data in memory is corrupt or has not been loaded.
+                // From the first damaged entry on, the data in memory may be corrupt.
                 let first_damaged = queue.state.first_damaged_entry;
                 let tail_sources =
                     &context.replicas.get_replica(id).expect("a record's replica exists").tail_sources;

@@ -321,6 +321,8 @@ impl Store {
         let Some(replica) = replicas.get_replica_mut(id) else { return true };
         let mut first_damaged = None;
         for entry in &mut replica.state.tail {
+            // The store must not wait for an entry that nothing can send. Its commit finds the unreadable blocks.
+            let read_error = if first_damaged.is_none() { &mut *read_error } else { &mut None };
             let is_intact = match (replica.tail_sources.get(&entry.position.sequence), &mut entry.operation) {
                 (Some(DataSource::Bypassed(bypass)), Operation::Write { data, .. }) => {
                     *data = read_runs(devices, bypass, read_error);
@@ -329,8 +331,7 @@ impl Store {
                 (source, _) => source.is_none(),
             };
             if !is_intact {
-                first_damaged = Some(entry.position.sequence);
-                break;
+                first_damaged.get_or_insert(entry.position.sequence);
             }
         }
         if let Some(sequence) = first_damaged {

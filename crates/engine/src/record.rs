@@ -88,6 +88,16 @@ impl DataSource {
         }
     }
 
+    /// Returns the blocks of a bypassed `entry` that fail their checksums. Its data must have been read back.
+    pub fn list_corrupt_blocks(&self, entry: &Entry) -> Vec<u64> {
+        if let (Self::Bypassed(bypass), Operation::Write { first_block, data }) = (self, &entry.operation)
+            && let Self::Damaged(offsets) = Self::check_data(data, &bypass.checksums)
+        {
+            return offsets.into_iter().map(|offset| first_block + offset).collect();
+        }
+        Vec::new()
+    }
+
     pub fn list_entry_changes(&self, entry: Entry, add_change: &mut impl FnMut(Change)) {
         let blocks = entry.operation.get_blocks();
         let change = Change {

@@ -108,14 +108,18 @@ impl Replica {
             }
             _ => {}
         }
+        let first_damaged = self.state.first_damaged_entry;
         self.state.apply(record, |entry| {
             let source = self.tail_sources.remove(&entry.position.sequence).unwrap_or(DataSource::Logged);
             self.tail_reserved_block_count -=
                 count_reserved_blocks(&entry, matches!(source, DataSource::Bypassed(_)));
+            let is_damaged = first_damaged.is_some_and(|first| first <= entry.position.sequence);
+            let corrupt_blocks = if is_damaged { source.list_corrupt_blocks(&entry) } else { Vec::new() };
             source.list_entry_changes(entry, &mut |change| {
                 update_lost_blocks(&mut self.lost_blocks, &change, &source, true);
                 self.changes.insert_change(change, freed)
             });
+            self.lost_blocks.extend(corrupt_blocks.into_iter().map(|block| block..block + 1));
         });
         if matches!(record, Record::Truncate(_) | Record::Skip { .. }) {
             let first_dropped =

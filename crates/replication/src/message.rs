@@ -205,7 +205,7 @@ pub enum Revocation {
 pub struct LogSummary {
     pub committed: Position,
     pub tail_positions: Vec<Position>,
-    /// The rest of the tail, from `ReplicaState::first_damaged_entry` on. Only a salvage counts it.
+    /// The rest of the tail, from `ReplicaState::first_damaged_entry` on. No log is chosen by it.
     pub damaged_positions: Vec<Position>,
     /// Filled only for `OpenMode::ReturnTail`.
     pub tail_entries: Vec<Entry>,
@@ -235,7 +235,8 @@ impl LogSummary {
 
     /// Returns the positions of the log with `lineage` and `committed` that prove a part of this tail committed.
     pub(crate) fn list_tail_proofs(&self, lineage: &Lineage, committed: Position) -> Vec<Position> {
-        let is_in_tail = |end: &Position| self.tail_positions.iter().any(|entry| entry.epoch == end.epoch);
+        let tail = self.tail_positions.iter().chain(&self.damaged_positions);
+        let is_in_tail = |end: &Position| tail.clone().any(|entry| entry.epoch == end.epoch);
         lineage.epoch_ends.iter().copied().chain([committed]).filter(is_in_tail).collect()
     }
 }

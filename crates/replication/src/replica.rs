@@ -246,7 +246,7 @@ impl Replica {
         self.commit_proven_entries(context, known, false);
     }
 
-    /// Unless `includes_damaged`, the commit ends before `ReplicaState::first_damaged_entry`, which is copied instead.
+    /// Unless `includes_damaged`, the commit ends before `ReplicaState::first_damaged_entry`, which may be sent again.
     fn commit_proven_entries(&mut self, context: &mut Context, known: Position, includes_damaged: bool) {
         let Some(state) = self.get_state(context) else { return };
         let first_damaged = state.first_damaged_entry.filter(|_| !includes_damaged);

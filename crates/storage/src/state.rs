@@ -190,7 +190,7 @@ pub struct ReplicaState {
     /// Set from a salvage's skip until the next write is committed.
     #[serde(skip)]
     pub salvage_bounds: Option<SalvageBounds>,
-    /// The first entry of the tail whose data the start found corrupt. Only a salvage commits it and its successors, and
+    /// The first entry of the tail whose data the start found corrupt. Only a skip commits it and its successors, and
     /// their data must not be sent. Each start finds it again.
     #[serde(skip)]
     pub first_damaged_entry: Option<SequenceNumber>,

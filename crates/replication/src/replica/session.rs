@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use voldrain_storage::{LogIndex, Record, ReplicaState, SEQUENCE_JUMP};
+use voldrain_storage::{LogIndex, Record, ReplicaState};
 use voldrain_types::{BLOCK_SIZE, Epoch, SequenceNumber, Timestamp};
 
 use super::Replica;
@@ -128,11 +128,11 @@ impl Replica {
             SessionRequest::Skip { to, delta_start, known_committed, complete_at, lineage }
                 if committed <= to.sequence =>
             {
-                let is_salvage = to.sequence.0 - committed.0 >= SEQUENCE_JUMP;
+                // The skip discards the tail, and no other member may have its damaged entries.
                 for known in
                     known_committed.into_iter().chain([to]).filter(|known| known.sequence <= to.sequence)
                 {
-                    self.commit_proven_entries(context, known, is_salvage);
+                    self.commit_proven_entries(context, known, true);
                 }
                 if self
                     .get_state(context)

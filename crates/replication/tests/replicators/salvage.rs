@@ -277,6 +277,19 @@ impl Cluster {
         drop(store);
         self.restart_node(node, disk);
     }
+
+    /// Requires the store of `node` to have every block that `restart_with_tail` has written.
+    fn check_tail_blocks(&mut self, node: usize) {
+        let store = self.replicators[node].get_store_mut();
+        store.start_read(0, ReplicaId(node as u64), 0..128);
+        store.run_requests();
+        let result = Ok(vec![0xa6; 128 * BLOCK_SIZE].into());
+        let expected = voldrain_storage::StoreEvent::ReadFinished { tag: 0, result, weak_blocks: Vec::new() };
+        assert!(
+            std::iter::from_fn(|| store.poll_event()).any(|event| event == expected),
+            "node {node} lacks a block"
+        );
+    }
 }
 
 #[test]
@@ -306,19 +319,67 @@ fn damaged_tail_is_replaced_by_the_intact_one_of_another_member() {
             false => cluster.move_target(target, None),
         }
         cluster.write_back();
-        for node in 1..3 {
-            let store = cluster.replicators[node].get_store_mut();
-            store.start_read(0, ReplicaId(node as u64), 0..128);
-            store.run_requests();
-            let result = Ok(vec![0xa6; 128 * BLOCK_SIZE].into());
-            let expected =
-                voldrain_storage::StoreEvent::ReadFinished { tag: 0, result, weak_blocks: Vec::new() };
-            assert!(
-                std::iter::from_fn(|| store.poll_event()).any(|event| event == expected),
-                "node {node} lacks a block"
-            );
-        }
+        (1..3).for_each(|node| cluster.check_tail_blocks(node));
     }
+}
+
+#[test]
+fn restore_keeps_the_intact_blocks_of_a_damaged_tail_that_precedes_its_delta() {
+    let mut cluster = Cluster::start();
+    cluster.store_blocks(0..257);
+    cluster.restart_with_tail(1, true);
+    let state = cluster.replicators[1].get_store().get_state(ReplicaId(1)).unwrap();
+    let (to, lineage) = (state.get_last_position(), state.lineage.clone());
+    for node in [0, 2] {
+        let (mut store, replica) = (open_store(&MemoryDisk::new(1)), ReplicaId(node as u64));
+        store.create_replica(replica, VolumeId(0));
+        store.submit_record(replica, Record::Skip { to, delta_start: Some(to), lineage: lineage.clone() });
+        cluster.replicators[node] = start_replicator(node as u32, build_config(), store);
+        let member = &mut cluster.records[0].members[node];
+        (member.role, member.kind) = (Role::Delta, MemberKind::Delta { start: Some(to) });
+    }
+    cluster.records[0].members[1].role = Role::Syncing;
+    cluster.move_target(1, None);
+    cluster.run_for(3000 * MILLISECOND);
+    if !cluster.replicators[1].get_store().get_state(ReplicaId(1)).unwrap().is_complete() {
+        cluster.start_salvage(1);
+        cluster.run_for(3000 * MILLISECOND);
+        cluster.records[0].lifecycle = Lifecycle::Active;
+    }
+    cluster.set_role(1, Role::InSync);
+    let result = cluster.run_request(build_read(1..128));
+    assert!(result == Some(Ok(vec![0xa6; 127 * BLOCK_SIZE].into())), "the read returned an earlier write");
+    assert_eq!(cluster.run_request(READ), Some(Err(HostError::UnrecoverableRead)));
+}
+
+#[test]
+fn catch_up_repairs_the_corrupt_block_of_a_damaged_tail_without_a_read() {
+    let mut cluster = Cluster::start();
+    cluster.store_blocks(0..128);
+    cluster.set_role(1, Role::Stale);
+    (0..3).for_each(|node| cluster.restart_with_tail(node, node == 1));
+    cluster.move_target(2, None);
+    cluster.store_blocks(256..257);
+    cluster.set_role(1, Role::Syncing);
+    cluster.write_back();
+    assert!(!cluster.get_replica_status(1).has_lost_blocks);
+    cluster.check_tail_blocks(1);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the replica fails on a page that its volume has given up")]
+fn replica_whose_last_write_is_in_its_unreadable_leaf_stays_usable_after_a_salvage() {
+    let mut cluster = create_last_copy();
+    let leaf = cluster.locate_block(1, 0).leaf;
+    cluster.disks[1].set_bad_sector(&leaf.file_name, leaf.offset);
+    cluster.salvage_volume(2);
+    for _ in 0..400 {
+        cluster.replicators[1].get_store_mut().set_time(cluster.now);
+        cluster.run_for(100 * MILLISECOND);
+    }
+    let has_failed = cluster.get_replica_status(1).is_failed();
+    assert!(!has_failed, "the replica fails on a page that its volume has given up");
 }
 
 /// See the known issues in README.md.
