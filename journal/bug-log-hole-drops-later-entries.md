@@ -6,7 +6,7 @@
 
 **Fix.** The skip claims only that its own position is committed, so a record that commits that position is enough. The later entries stay in the tail, where a salvage counts them. A write that starts after the lost one was acknowledged carries that commit itself.
 
-**Open.** Writes that were in flight together with the lost one are still dropped if the node crashes before it logs any commit that includes the lost one. A skip would then call a position committed that may not be, and a target would reject or abandon a correct log for it. The store does not know whether its volume has other replicas, and a tail must be numbered consecutively. A fix needs a stored list of disconnected entries that only a salvage commits, and the format was frozen. Nothing was built for it.
+**Open.** Writes that were in flight together with the lost one are still dropped if the node crashes before it logs any commit that includes the lost one. A skip would then call a position committed that may not be, and a target would reject or abandon a correct log for it. The store does not know whether its volume has other replicas, and a tail must be numbered consecutively. A fix needs a change of format: a stored list of disconnected entries that only a salvage commits. Nothing was built for it.
 
 **Cost.** None.
 

@@ -257,3 +257,37 @@ It also checked the arguments for the known issues that lose data or answer wron
 
 Each `should_panic` test has a known issue and a journal file, and each known issue has an expected failure. That of the privileged pod is a step of the rig.
 These cases within others have none: a rollback to before the removal of most nodes, somebody else's reboot after 255, and a power loss within 0.2 s of `recover volume`.
+
+## Fifth review for 0.4.0
+
+A model that did not write the changes read those to existing tests from c834a78 to 22c1759, and ran nothing.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 4f24b94 | `salvage_fences_the_members_that_only_hosts_reach` and `members_that_only_their_host_reaches_*` | The command must first refuse. After a wrong `--powered-off`, the write follows 7 s later instead of at once | **Looser,** and justified: no salvage waits for a lease now, and the refusal is stricter. A write in those 7 s can be lost, but only after a wrong statement |
+| 4f24b94 | The other two `salvage_fences_*` that relied on a lease, `paused_members_*`, `override_continues_*` and `members_that_recover_volume_abandoned_*` | They pass `--powered-off`. The paused members are away for 15 s instead of 5 | As strict on data, and stricter in the three that assert the refusal |
+| 4f24b94 | Six scenarios of `absent_targets`, and `salvage_outlasts_the_lease_across_a_change_of_leader` | Removed with the wait for a lease | Justified: the refusal that four of them asserted is now unconditional, and has its test. **No test keeps a lease revoked across an election,** on which no promise depends |
+| 4f24b94 | `salvage_outlasts_the_lease_of_a_target_whose_clock_was_stopped` | An expected failure became a test of the refusal | Justified: the old one required a stall that no fix can give. The resumed target's write must now survive |
+| 0390b4c | Three rollout scenarios, `random_rollouts`, `successor_takes_over_*` and `interrupted_runner_*` | After a lost runner they need a check or `release` | Looser on unattended progress, a recorded cost. Stricter on the answer: the old assertions counted any restart as the patch |
+| 0390b4c | `frozen_runner_*` | The node is `unresolved` until the runner's late result | Stricter |
+| 40fcbc8 | `cluster_that_has_deleted_most_of_its_witnesses_*` | The last deletion must be refused until `--assume-current` | Looser on availability, a recorded cost of a fix for old data. It adds a cold start |
+| 3169676 | `misplaced_block_with_its_own_checksum_*` in the engine | The store reports the block for a comparison instead of failing the read | Looser in the engine, and justified: the failed read led to the repair that certified the block. The replicators' tests still require the right data |
+| 2211dc5 | `image_from_the_last_seconds_*` | An expected failure passes, with five seeds and one more round of writes | As strict: the power still fails 1 s after the lost writes. The last 0.2 s are a new expected failure, which must fail in any of five seeds |
+| 99d395f | `rollback_to_before_the_upgrade_*` | An expected failure passes, and the middle of the upgrade is a new one | Stricter |
+| 3169676, ce0998f, 235f71e, 2211dc5, 0390b4c | Five other expected failures | They pass, with the same or more assertions | Stricter |
+| 33b1afa, ffb6d05, 14cc72d | The rig and `.ci/run` | Seven new scenarios precede `patching`, and `rollback` reboots a machine. `outdated_backup` deletes its host with `--force` | Stricter. That option only prepares the backup |
+
+The other changes move a test's steps into a function, or add tests.
+
+| Issue | Verdict on its argument |
+|---|---|
+| [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. The rebuilt copy's vote has a fix that changes a format, and **was not attempted** |
+| [A rolled-back store](bug-cold-start.md) | The attempts are real, and the histories cannot be told apart. But the second rule fixed all four cases, so **a fix exists, and was declined for its cost in availability:** one dead node would hold every volume after a power loss. For the middle of the upgrade that cost ends with the upgrade, and is already accepted before it |
+| [Clones](bug-clones-meet-without-a-leader.md) | Holds. The lost refusal reduces to clones on different nodes, for which no fix exists |
+| [Images](bug-disk-images.md) | Holds, after a second real attempt, which shortened the window from 5 s to 0.7 s. Only a witness for each write would close it |
+| [Forged records](bug-forged-restore-records.md) | Holds: the attempt failed, and an expected failure shows why. Signatures change a format |
+| [A privileged pod](bug-writable-read-only-device.md) | Holds, as before |
+| [Exit code 255](bug-failed-command-counts-as-done.md) | The two reboots cannot be told apart. **A fix exists and was not tried:** accept 255 only with a `--check`, as after a lost runner. That holds no wave of the example in docs/rollouts.md, only those of the runbook's |
+| [A hole in the log](bug-log-hole-drops-later-entries.md) | Plausible: keeping the entries without a commit needs a stored list. **It was not attempted.** The loss needs `--accept-data-loss` |
+
+Each `should_panic` test has a known issue, and each known issue has an expected failure.
