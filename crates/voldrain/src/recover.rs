@@ -111,7 +111,7 @@ async fn rebuild_store(
     match &summary.store_rollback {
         _ if !summary.unreported_nodes.is_empty() => bail!(Incomplete(format!(
             "these nodes are absent, and may know further records: {}; start each, or run `voldrain replace \
-             node` for a disk that is lost",
+             node --accept-data-loss --powered-off` for a disk that is lost",
             summary.unreported_nodes.join(", ")
         ))),
         Some(description) => bail!(Incomplete(description.clone())),

@@ -396,6 +396,7 @@ async fn rebuilt_store_waits_for_the_holders_of_the_newest_record() {
     wait_for_message(&fixture, "recover store --from-nodes").await;
     let outcome = fixture.workspace.run("recover store --from-nodes --timeout 8s").await.expect_exit_code(3);
     assert!(outcome.stderr.contains("node-2, node-3, node-4"), "{outcome:?}");
+    assert!(outcome.stderr.contains("replace node --accept-data-loss --powered-off"), "{outcome:?}");
     fixture.host.check_stall().await;
     spawn_daemons(&fixture, "node-2 node-3 node-4");
     fixture.workspace.run_ok("recover store --from-nodes --timeout 2m").await;
