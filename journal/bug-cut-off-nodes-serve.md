@@ -26,3 +26,5 @@
 **Cost.** A degraded volume stalls without a leader and a majority. Without a leader, a shard with such a volume may open a link to every node. Dead nodes need `--powered-off` if no reachable member is required. Older controllers do not lead during such a salvage.
 
 **Tests.** In the simulator: `salvage_fences_*`, `paused_members_*` and `degraded_volume_*`. On real processes: `members_that_only_their_host_reaches_*`. The refusals are in the reconciler's scenarios `absent_targets`.
+
+Each was seen to fail without its fix: `leases_are_waived_before_*`, `heartbeat_that_renews_no_lease_*`, `waiver_outlasts_*`, `successor_fences_*`, and the refusals of `replace node` and `delete disk`. `salvage_fences_the_members_that_only_hosts_reach` loses a write without the revocation.

@@ -204,7 +204,8 @@ impl ClusterState {
             record.membership_version = record.membership_version.max(before.membership_version.next());
         }
         if record.size_bytes > before.size_bytes {
-            record.is_size_withheld |= !before.attachments.is_empty() && record.members.len() > 1;
+            // A single member too, because another may join before the target has applied the growth.
+            record.is_size_withheld |= !before.attachments.is_empty();
             record.is_size_withheld_by_standbys = record.is_size_withheld;
             (volume.observed.growth_applied_at, volume.observed.growth_poll_interval) = Default::default();
         }

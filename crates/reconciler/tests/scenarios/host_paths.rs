@@ -65,6 +65,22 @@ fn growth_is_withheld_while_the_target_lacks_it_also_by_the_next_leader() {
 }
 
 #[test]
+fn growth_of_a_single_replica_is_withheld_by_a_member_that_joins_before_the_target_has_it() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0]);
+    model.change_node(0, |node| node.is_cut_off = true);
+    let spec = api::VolumeSpec { size: api::Size(GROWN_SIZE_BYTES), ..build_spec("volume", &[0]) };
+    model.apply(vec![spec]).unwrap();
+    let request = api::MoveReplicaRequest { from: get_name(0), to: Some(get_name(1)) };
+    model.execute(Command::MoveReplica { volume: "volume".into(), request }).unwrap();
+    model.wait_until("node 1 is a member", |model| !model.nodes[1].assignments.is_empty());
+    model.run_for(SECOND / 2);
+    assert!(!model.may_report_growth(1), "the new member reports a size that the target lacks");
+    model.change_node(0, |node| node.is_cut_off = false);
+    model.wait_until("it is announced", |model| model.may_standby_report_growth(1));
+}
+
+#[test]
 fn growth_is_withheld_until_the_lease_of_an_unheard_member_has_ended() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);

@@ -201,14 +201,14 @@ fn salvage_loses_no_write_of_a_target_whose_clock_was_stopped() {
 fn salvage_from_a_stale_member_needs_no_statement_beside_a_damaged_required_member() {
     check_script(|world| {
         make_member_stale(world)?;
-        // After a checkpoint the catalog lists the container.
-        write_blocks(world, 0..BLOCK_COUNT)?;
-        world.run_for(seconds(10))?;
+        let file_name = world.locate_block(1, 0).data.file_name;
         world.isolate_machines(&[Node(0), Host(0)]);
+        world.damage_disk(1, |disk| disk.open_root().remove_file(&file_name).unwrap());
         world.kill_node(1);
-        world.damage_disk(1, |disk| disk.open_root().remove_file("container-0").unwrap());
         (1..3).for_each(|node| world.start_node(node));
         world.run_for(seconds(15))?;
+        // A required member is listed so if it is damaged.
+        wait_for_role(world, 1, Role::Stale)?;
         world.unblock_traffic(Node(0), Node(1));
         world.unblock_traffic(Node(1), Node(0));
         assert_eq!(world.find_recovery_error(2)?.map(|error| error.message), None);

@@ -1,0 +1,13 @@
+# A new member announced a growth that the target lacked
+
+**Found by** a model that tested the core part: `core4-new-member-announces-unapplied-growth`.
+
+**Symptom.** A single-replica volume grows while its node is cut off from the controller, and then gets a second member. That member reports the new size, and the target fails I/O to the new range with LBA Out of Range.
+
+**Cause.** The [first fix](bug-outdated-size.md) withheld a size only if the volume had several members at the moment of its growth.
+
+**Fix.** Every growth of an attached volume is withheld until the target has applied it. A new member on a node of 0.3.0 ignores that.
+
+**Cost.** A single-replica volume's growth takes up to two more commits, like any other.
+
+**Test.** `growth_of_a_single_replica_is_withheld_by_a_member_that_joins_before_the_target_has_it`.
