@@ -124,7 +124,7 @@ pub trait ShardDriver {
                 let core = self.get_core();
                 core.reporter.start_snapshot(snapshot_number);
                 core.get_nvme().handle_snapshot(now, &update);
-                core.get_nvme().renew_lease(now);
+                core.get_nvme().renew_lease(now, None);
                 core.replicator.handle_snapshot(now, node, &update);
                 update
             }
@@ -136,7 +136,7 @@ pub trait ShardDriver {
             }
             ShardCommand::RenewLease { lease_start } => {
                 let core = self.get_core();
-                core.get_nvme().renew_lease(now);
+                core.get_nvme().renew_lease(now, lease_start);
                 return core.replicator.renew_lease(now, lease_start);
             }
             ShardCommand::EndUnassignedAssociation(host) => {

@@ -218,8 +218,8 @@ fn path_stays_while_its_node_withholds_the_size() {
     network.cluster.grow_volume(1, 2 * voldrain_nvme_fixture::VOLUME_SIZE_BYTES);
     // The lease ends between the notice and the host's scan.
     let now = network.cluster.now;
-    network.cluster.targets[1].renew_lease(now);
-    network.cluster.targets[1].renew_lease(now + 60 * SECOND);
+    network.cluster.targets[1].renew_lease(now, None);
+    network.cluster.targets[1].renew_lease(now + 60 * SECOND, None);
     let paths = network.get_path_nodes(1);
     network.run_for(SECOND);
     assert_eq!(network.get_path_nodes(1), paths);

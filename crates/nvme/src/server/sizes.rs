@@ -6,8 +6,8 @@
 //! Invariant: once one node has reported a size, no node reports a smaller one.
 //! - After a growth all nodes withhold the size, until the controller knows that the target has applied it, and that
 //!   each other member has applied it or has lost its lease. Standbys also wait until hosts have identified it there.
-//! - A node holds the lease while the controller's heartbeats arrive without a gap. Without it, only a target reports
-//!   a size, after a read has proved that no newer epoch exists.
+//! - A node holds the lease while the controller's heartbeats arrive without a gap and echo a recent time of its own.
+//!   Without it, only a target reports a size, after a read has proved that no newer epoch exists.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -22,6 +22,8 @@ use crate::codec::{Command, Status};
 
 /// The heartbeats that follow a gap may have waited in a socket, with updates behind them.
 const LEASE_RENEWAL_DELAY: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// The longest lease from the time that a heartbeat echoes. The rest of the controller's wait allows for clock drift.
+const MAX_LEASE_AGE: Duration = MAX_SIZE_WITHHOLDING_DURATION.saturating_sub(Duration::from_millis(500));
 /// Marks the tag of a `SizeProbe`. The index of an I/O command is lower.
 const PROBE_TAG_BIT: u64 = 1 << 31;
 
@@ -41,13 +43,19 @@ pub(super) enum SizeProbe {
 impl NvmeServer {
     /// Reports that every update before a heartbeat of the controller has been applied. A server whose owner never
     /// calls this needs no lease.
-    pub fn renew_lease(&mut self, now: Timestamp) {
+    ///
+    /// `lease_start` is the heartbeat's. It is old if the heartbeat has waited, and zero if its leader may be deposed.
+    pub fn renew_lease(&mut self, now: Timestamp, lease_start: Option<Timestamp>) {
+        let new_end = (now + SIZE_LEASE_DURATION).min(lease_start.unwrap_or(now) + MAX_LEASE_AGE);
+        if self.lease.as_ref().is_some_and(|lease| new_end <= lease.end.max(now)) {
+            return;
+        }
         let start = match &self.lease {
             None => now,
             Some(Range { start, end }) if now < *end => *start,
             Some(_) => now + LEASE_RENEWAL_DELAY,
         };
-        self.lease = Some(start..now + SIZE_LEASE_DURATION);
+        self.lease = Some(start..new_end);
     }
 
     pub(super) fn has_lease(&self, now: Timestamp) -> bool {

@@ -45,13 +45,13 @@ impl Fixture {
     }
 
     fn lose_lease(&mut self) {
-        self.target.renew_lease(self.now);
+        self.target.renew_lease(self.now, Some(self.now));
         self.advance_time(SIZE_LEASE_DURATION);
     }
 
     fn send_heartbeats(&mut self, count: u32) {
         for _ in 0..count {
-            self.target.renew_lease(self.now);
+            self.target.renew_lease(self.now, Some(self.now));
             self.advance_time(HEARTBEAT_INTERVAL);
         }
     }
@@ -65,11 +65,61 @@ fn standby_without_a_lease_withholds_the_size_until_heartbeats_are_continuous() 
     assert_eq!(fixture.fetch_size(admin), None);
     fixture.send_event_request(admin);
     // A thawed process reads these from its socket, before the update that follows them.
-    (0..10).for_each(|_| fixture.target.renew_lease(fixture.now));
+    (0..10).for_each(|_| fixture.target.renew_lease(fixture.now, None));
     assert_eq!(fixture.fetch_size(admin), None);
     fixture.send_heartbeats(4);
     assert_eq!(fixture.receive_notice(admin), Notice::NamespacesChanged);
     assert_eq!(fixture.fetch_size(admin), Some(VOLUME_BYTES));
+}
+
+/// Returns the size that a standby reports after a pause, and after the heartbeats that have waited in its socket.
+fn fetch_size_after_pause(is_time_echoed: bool) -> Option<u64> {
+    let mut fixture = Fixture::new();
+    fixture.send_heartbeats(1);
+    let lease_start = is_time_echoed.then_some(fixture.now);
+    fixture.advance_time(MAX_SIZE_WITHHOLDING_DURATION);
+    let admin = fixture.connect_host().admin;
+    (0..10).for_each(|_| fixture.target.renew_lease(fixture.now, lease_start));
+    fixture.advance_time(SIZE_LEASE_DURATION / 2);
+    fixture.fetch_size(admin)
+}
+
+#[test]
+fn heartbeats_that_have_waited_renew_no_lease() {
+    assert_eq!(fetch_size_after_pause(true), None);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the size may be outdated")]
+fn heartbeats_that_have_waited_renew_no_lease_during_a_waiver() {
+    assert_eq!(fetch_size_after_pause(false), None, "the size may be outdated");
+}
+
+#[test]
+fn heartbeats_of_a_deposed_leader_neither_end_nor_renew_the_lease() {
+    let mut fixture = Fixture::new();
+    fixture.send_heartbeats(40);
+    let admin = fixture.connect_host().admin;
+    for expected_size in [Some(VOLUME_BYTES), None] {
+        for _ in 0..5 {
+            fixture.target.renew_lease(fixture.now, Some(Timestamp::ZERO));
+            fixture.advance_time(HEARTBEAT_INTERVAL);
+        }
+        assert_eq!(fixture.fetch_size(admin), expected_size);
+    }
+}
+
+#[test]
+fn heartbeats_that_lag_by_3_seconds_keep_the_lease() {
+    let mut fixture = Fixture::new();
+    fixture.send_heartbeats(40);
+    let admin = fixture.connect_host().admin;
+    for _ in 0..16 {
+        fixture.target.renew_lease(fixture.now, Some(fixture.now - Duration::from_secs(3)));
+        fixture.advance_time(HEARTBEAT_INTERVAL);
+        assert_eq!(fixture.fetch_size(admin), Some(VOLUME_BYTES));
+    }
 }
 
 #[test]
