@@ -1,7 +1,7 @@
 //! Lets the members of a volume that has grown tell hosts its size, once none of them can report the old one.
 //!
-//! The target must have applied the growth, because hosts use the new range at once. Any other member has either
-//! applied it, or has lost the lease without which it reports no size.
+//! The target must have applied the growth, because hosts use the new range at once. Any other present or
+//! former member has either applied it, or has lost the lease without which it reports no size.
 //!
 //! The target reports it first. The first path on which Linux finds a new size disables all others until it has scanned
 //! them too, and on 6.1 that takes seconds for each rate-limited volume on the same node.
@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_types::control::MAX_SIZE_WITHHOLDING_DURATION;
-use voldrain_types::{Feature, Member, NodeId, VolumeId};
+use voldrain_types::{Feature, NodeId, VolumeId};
 
 use crate::moves::silent_paths::is_target_reported;
 use crate::state::{ClusterState, Priority, Volume};
@@ -21,12 +21,16 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Standbys offer no new path meanwhile, so they wait no longer for a host that does not scan the target.
 const TARGET_SCAN_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// Returns the nodes whose release could report the old size of `volume` after another node has reported a new one.
-/// A former member offers the namespace until it hears of its removal.
-pub(crate) fn list_nodes_to_upgrade(cluster: &ClusterState, volume: &Volume) -> Vec<NodeId> {
+/// Returns the nodes that may offer the namespace of `volume`. A former member does until it hears of its removal.
+fn collect_path_nodes(cluster: &ClusterState, volume: &Volume) -> BTreeSet<NodeId> {
     let record = volume.get_record();
     let members = record.members.iter().filter(|member| member.is_full()).map(|member| member.node);
-    let nodes = BTreeSet::from_iter(members.chain(cluster.iter_former_nodes(record.id)));
+    members.chain(cluster.iter_former_nodes(record.id)).collect()
+}
+
+/// Returns the nodes whose release could report the old size of `volume` after another node has reported a new one.
+pub(crate) fn list_nodes_to_upgrade(cluster: &ClusterState, volume: &Volume) -> Vec<NodeId> {
+    let (record, nodes) = (volume.get_record(), collect_path_nodes(cluster, volume));
     if record.attachments.is_empty() || nodes.len() == 1 {
         return Vec::new();
     }
@@ -46,16 +50,16 @@ pub(crate) fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
     if !record.is_size_withheld && !record.is_size_withheld_by_standbys {
         return;
     }
-    let has_applied = |member: &Member| {
-        let applied_revision = cluster.nodes[&member.node].observed.applied_revision;
+    let has_applied = |node: NodeId| {
+        let applied_revision = cluster.nodes[&node].observed.applied_revision;
         volume.definition_revision.is_some_and(|revision| applied_revision >= revision)
     };
     // The target's evidence also shows that the growth has been sent to the others.
     let applied_at =
-        (volume.observed.growth_applied_at.or(Some(now))).filter(|_| has_applied(volume.get_target_member()));
+        (volume.observed.growth_applied_at.or(Some(now))).filter(|_| has_applied(record.target_node));
     let is_announceable = applied_at.is_some_and(|applied_at| {
-        record.members.iter().filter(|member| member.is_full() && !has_applied(member)).all(|member| {
-            let node = &cluster.nodes[&member.node];
+        collect_path_nodes(cluster, volume).into_iter().filter(|node| !has_applied(*node)).all(|node| {
+            let node = &cluster.nodes[&node];
             let unheard_since =
                 if node.is_offline() { node.liveness_since.min(applied_at) } else { applied_at };
             now >= unheard_since + MAX_SIZE_WITHHOLDING_DURATION

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use voldrain_api::{self as api, NodeState};
 use voldrain_reconciler::Command;
-use voldrain_types::control::MAX_SIZE_WITHHOLDING_DURATION;
+use voldrain_types::control::{MAX_SIZE_WITHHOLDING_DURATION, SIZE_LEASE_DURATION};
 use voldrain_types::{HostId, HostStatus, VolumeId};
 
 use crate::model::Model;
@@ -88,6 +88,21 @@ fn growth_is_withheld_until_the_lease_of_an_unheard_member_has_ended() {
     model.grow_volume();
     let elapsed = model.wait_until("it is announced", |model| model.may_report_growth(0));
     assert!(elapsed.abs_diff(MAX_SIZE_WITHHOLDING_DURATION) < SECOND * 3 / 4, "{elapsed:?}");
+}
+
+#[test]
+fn growth_is_withheld_until_the_lease_of_an_unheard_former_member_has_ended() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    model.change_node(2, |node| node.is_cut_off = true);
+    model.wait_until("node 2 is stale", |model| model.get_role(2) == Some(api::Role::Stale));
+    let request = api::SetVolumeRequest { replicas: Some(2), ..Default::default() };
+    model.execute(Command::SetVolume { volume: "volume".into(), request }).unwrap();
+    model.wait_until("node 2 is removed", |model| model.get_role(2).is_none());
+    let spec = api::VolumeSpec { size: api::Size(GROWN_SIZE_BYTES), ..build_spec("volume", &[0, 1]) };
+    model.apply(vec![spec]).unwrap();
+    let elapsed = model.wait_until("it is announced", |model| model.may_report_growth(0));
+    assert!(elapsed > SIZE_LEASE_DURATION, "{elapsed:?}");
 }
 
 #[test]

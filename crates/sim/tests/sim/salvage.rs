@@ -163,6 +163,21 @@ fn salvage_fences_the_members_whose_leases_were_waived() {
     });
 }
 
+#[test]
+fn lease_stays_revoked_across_a_change_of_leader() {
+    check_script(|world| {
+        partition_required_members(world, &[Controller(0), Node(2)])?;
+        write_block(world, 0)?;
+        world.recover_with_statement(2, &[0, 1])?;
+        world.kill_controller(0);
+        world.start_controller(0);
+        world.wait_for_volume(|volume| volume.ready)?;
+        world.run_for(TARGET_LEASE_DURATION)?;
+        write_block(world, 1)?;
+        check_stall(world, 0, Operation::Read)
+    });
+}
+
 /// Pauses nodes 0 and 1, and cuts them off from every other daemon.
 fn pause_required_members(world: &mut World) -> Outcome {
     make_member_stale(world)?;
