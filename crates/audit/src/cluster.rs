@@ -27,6 +27,7 @@ pub struct Layout {
     pub uses_io_uring: bool,
     /// Options of the nodes' logs and caches.
     pub storage_flags: &'static str,
+    pub move_bandwidth: Option<String>,
 }
 
 pub struct Cluster {
@@ -77,11 +78,12 @@ impl Cluster {
         let io_backend = if uses_io_uring { "io_uring" } else { "threads" };
         let nodes = (1..=NODE_COUNT).map(|number| {
             let address = get_address(number);
-            let arguments = format!(
+            let mut arguments = format!(
                 "node run --controllers {control_endpoints} --shards {shard_count} --capacity 1TiB \
                  --replication-listen {address}:{REPLICATION_PORT} --nvme-listen {address}:{NVME_PORT} \
                  --metrics-listen {address}:{METRICS_PORT} --io-backend {io_backend} {storage_flags}"
             );
+            arguments.extend(layout.move_bandwidth.iter().map(|rate| format!(" --move-bandwidth {rate}")));
             let mut node = create_daemon(format!("node-{}", number - 1), number, binary, arguments);
             let second_disk = Disk::new(format!("{}-second", node.disk.mount_point), uses_ext4);
             node.second_disk = layout.has_second_disks.then_some(second_disk);

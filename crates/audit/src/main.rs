@@ -82,7 +82,9 @@ fn run_clusters(options: &RunOptions, cluster_count: u64) -> Result<Report> {
     let mut children = Vec::new();
     let seeds = options.seed..options.seed + cluster_count;
     let clusters = seeds.map(|seed| (options.get_seed_directory(seed), format!("--cluster-seed={seed}")));
-    for (directory, flag) in clusters.chain([(get_interface_directory(options), "--interfaces".to_owned())]) {
+    let interfaces =
+        options.procedures.is_empty().then(|| (get_interface_directory(options), "--interfaces".to_owned()));
+    for (directory, flag) in clusters.chain(interfaces) {
         fs::create_dir_all(&options.output_dir)?;
         fs::create_dir(&directory).with_context(|| format!("cannot create {directory:?}"))?;
         let mut command = std::process::Command::new("unshare");

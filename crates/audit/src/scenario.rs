@@ -45,13 +45,17 @@ pub struct RunOptions {
     /// The faults to draw from [default: all]
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
-    /// The directed procedures to run in turn [default: all]
+    /// The directed procedures to run in turn, each at least once, without the interface checks [default: all]
     #[arg(long, value_delimiter = ',')]
     pub procedures: Vec<Procedure>,
     /// Start on this older executable, upgrade the controllers and three nodes under load, and upgrade
     /// the other nodes after half of the duration
     #[arg(long)]
     pub upgrade_from: Option<PathBuf>,
+    /// The nodes' `move_bandwidth`, such as 64MiB. Without it, balancing slows down with the hosts' latency, and
+    /// can exceed the recovery timeout on an overloaded machine
+    #[arg(long)]
+    pub move_bandwidth: Option<String>,
 }
 
 impl RunOptions {
@@ -104,6 +108,7 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
             4 => "--buffered-log true --cache-size 1MiB",
             _ => "",
         },
+        move_bandwidth: options.move_bandwidth.clone(),
     };
     let mut faults = get_selection(&options.faults).to_vec();
     faults.retain(|fault| fault.is_possible(&layout));
@@ -153,19 +158,20 @@ async fn run_episodes(fixture: &Fixture, options: &RunOptions, seed: u64) -> Res
     let start = Instant::now();
     let procedures = get_selection(&options.procedures);
     let mut episode_indexes = 0..;
+    let mut procedure_count = 0;
     let mut run_until = async |elapsed: Duration| {
         for episode_index in &mut episode_indexes {
             report::log(format!("episode {episode_index}"));
             let mut episode_rng = StdRng::from_rng(&mut rng);
             if episode_index % EPISODES_PER_PROCEDURE == 1 {
-                let procedure_index =
-                    (seed + episode_index / EPISODES_PER_PROCEDURE) as usize % procedures.len();
+                let procedure_index = (seed as usize + procedure_count) % procedures.len();
+                procedure_count += 1;
                 run_procedure(fixture, procedures[procedure_index], &mut episode_rng).await?;
             } else {
                 run_fault_episode(fixture, &fixture.faults, &mut episode_rng).await?;
             }
             fixture.check_recovery().await?;
-            if start.elapsed() > elapsed {
+            if start.elapsed() > elapsed && procedure_count >= options.procedures.len() {
                 break;
             }
         }

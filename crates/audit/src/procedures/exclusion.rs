@@ -1,21 +1,26 @@
 //! A volume has one host, and a rollout has one runner.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::retry_until_ok;
 use super::rollout::{WAVE_SIZE, get_rollout_label, list_nodes_in_phase, run_rollout};
 use crate::api::get_items;
 use crate::daemon::{kill_daemons, start_daemons};
+use crate::faults::process::restart_daemon;
 use crate::load::{INITIAL_BLOCK_COUNT, get_host_nqn};
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
 use crate::volume::{Device, Volume};
 
 /// Above the time in which a new leader takes over.
 const CLAIM_TIMEOUT_MS: u64 = 10_000;
+/// Above the 3 s for which a rollout keeps any node retired that has restarted during its command.
+const UNRESOLVED_OBSERVATION_DURATION: Duration = Duration::from_secs(4);
 
 async fn expect_conflict(fixture: &Fixture, path: &str, request: Value) -> Result<()> {
     let response = fixture.api.send(path, Some(&request)).await?;
@@ -78,7 +83,7 @@ pub async fn check_second_host(fixture: &Fixture, rng: &mut StdRng) -> Result<()
 }
 
 /// A runner starts one command and falls silent. A second runner is refused until the claim expires, and
-/// then may not repeat that command. The first one may start no other.
+/// then may not repeat that command. The first one may start no other. Only `release` resolves the start.
 pub async fn check_second_runner(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
     let Fixture { api, cluster, load, .. } = fixture;
     let identifier = rng.random();
@@ -112,10 +117,24 @@ pub async fn check_second_runner(fixture: &Fixture, rng: &mut StdRng) -> Result<
     expect_conflict(fixture, &actions_path, build_start(Some("first"), wave[1])).await?;
     let rollout = api.get(&path).await?;
     ensure!(list_nodes_in_phase(&rollout, "unresolved") == wave[..1], "no unresolved start: {rollout}");
-    // The first runner's command takes effect late.
+    // Neither a crash nor a reboot shows that the first runner's command has succeeded.
     let node = cluster.get_node(wave[0])?;
-    node.stop(Signal::KILL).await?;
-    node.start()?;
+    let node_path = format!("/v1/nodes/{}", node.name);
+    let signal = if rng.random_bool(0.5) { Signal::KILL } else { Signal::TERM };
+    let old_run_id = api.get(&node_path).await?["run_id"].clone();
+    restart_daemon(node, signal, Duration::ZERO).await?;
+    api.poll(&node_path, "a new run_id", |view| view["online"] == true && view["run_id"] != old_run_id)
+        .await?;
+    sleep(UNRESOLVED_OBSERVATION_DURATION).await;
+    api.post("/v1/rollouts", build_claim(&label)).await?;
+    expect_conflict(fixture, &actions_path, build_start(Some(&label), wave[0])).await?;
+    let (rollout, view) = (api.get(&path).await?, api.get(&node_path).await?);
+    ensure!(
+        list_nodes_in_phase(&rollout, "unresolved") == wave[..1] && view["state"] == "retired",
+        "a restart with {signal:?} resolved the start of {} or ended its retirement: {rollout} {view}",
+        node.name
+    );
+    api.post(&actions_path, json!({"action": "release", "node": node.name})).await?;
     let started_at = node.started_at.get();
     run_rollout(fixture, &load.node_names, Signal::KILL, identifier).await?;
     ensure!(node.started_at.get() == started_at, "the second runner restarted {} again", node.name);

@@ -1,14 +1,13 @@
 //! An operator's mistakes with disks. Each wrong disk must be refused and named, and undoing the
 //! mistake must be the only repair.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::STALL_DURATION;
 use super::rollout::{WAVE_SIZE, get_rollout_label, list_nodes_in_phase, run_rollout};
 use crate::api::{get_items, get_text};
 use crate::cluster::REPLICATION_PORT;
@@ -20,8 +19,6 @@ use crate::shell::run_command;
 
 /// No other daemon has this number.
 const CLONE_NUMBER: u8 = 10;
-/// How long a volume without any of its disks is watched for a completed read.
-const STALL_DURATION: Duration = Duration::from_secs(2);
 
 /// Waits until `process` is listed as refused for `reason`, and `status` names it.
 async fn wait_for_refusal(fixture: &Fixture, process: &Daemon, reason: &str) -> Result<()> {

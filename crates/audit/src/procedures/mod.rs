@@ -28,6 +28,8 @@ use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
 
 const MAX_PLANNED_PAUSE: Duration = Duration::from_secs(5);
+/// How long a volume that must wait is watched for a completed read.
+const STALL_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Procedure {
@@ -64,6 +66,8 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
     let has_second_disks = fixture.cluster.nodes[0].second_disk.is_some();
     let procedure =
         if matches!(procedure, DiskReplacement) && !has_second_disks { StoreRestore } else { procedure };
+    // A balancing of an earlier episode would move the replicas that a procedure places on certain nodes.
+    fixture.api.require(json!({"condition": "replicas-balanced"})).await?;
     report::log(format!("procedure {procedure:?}"));
     report::add_count(&format!("procedures.{procedure:?}"), 1);
     match procedure {

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::backup::BackupMethod;
-use super::retry_until_ok;
+use super::{STALL_DURATION, retry_until_ok};
 use crate::api::{get_items, list_replica_nodes};
 use crate::daemon::{Daemon, kill_daemons, list_names, start_daemons};
 use crate::load::{TWO_REPLICA_VOLUME_INDEX, get_host_nqn};
@@ -69,6 +69,9 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     kill_daemons(old_nodes.iter().copied()).await?;
     method.back_up_stopped_store(cluster).await?;
     start_daemons(cluster.list_control_plane())?;
+    if variant == OldNodesReturnFirst {
+        end_wait_for_absent_nodes(fixture, &pinned_devices[0]).await?;
+    }
     load.wait_for_progress(RECOVERY_TIMEOUT).await.context("no service after the backup")?;
     load.delete_volume(api, &deleted_devices).await?;
     let created_devices = load.create_volume(api, json!({})).await?;
@@ -132,6 +135,20 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
         load.delete_volume(api, &devices).await?;
     }
     Ok(())
+}
+
+/// Two replicas of `device` stopped with the control plane, so its leader cannot rule out a rollback. The volume
+/// must wait and name `recover store --assume-current`, which is then run.
+async fn end_wait_for_absent_nodes(fixture: &Fixture, device: &Device) -> Result<()> {
+    let has_remedy = |volume: &Value| {
+        volume["health"] == "unavailable" && volume["message"].to_string().contains("--assume-current")
+    };
+    fixture.api.poll(&device.volume.get_api_path(), "a wait for the absent nodes", has_remedy).await?;
+    let mut read = std::pin::pin!(device.read_all_blocks());
+    let is_waiting = timeout(STALL_DURATION, &mut read).await.is_err();
+    ensure!(is_waiting, "{device} serves while two absent nodes may have later writes");
+    fixture.api.post("/v1/recover-store", json!({"assume_current": true})).await?;
+    timeout(RECOVERY_TIMEOUT, read).await.with_context(|| format!("{device} waits after `assume_current`"))
 }
 
 /// Returns the parts of a volume's record that hosts depend on.
