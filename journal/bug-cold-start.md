@@ -62,14 +62,14 @@ A model that rechecked the quorum found these:
 | `recheck10-evacuated-nodes-stay-witnesses` | After a scale-down, one crash stalled I/O. An evacuated node now leaves the list while it runs |
 | `recheck10-retired-witnesses-displace-running-nodes` | The list was filled up to four with stopped retired nodes beside running ones, and one crash left no quorum. Running ones now come first |
 | `recheck14-deleted-witnesses-block-quorum-permanently` | After most witnesses had been stopped and deleted, no quorum could ever return. The last such deletion now [needs `--assume-current`](bug-witnesses-reset-without-consent.md) |
-| `recheck10-old-offline-node-blocks-power-loss-recovery` | One node of 0.3.0 prevents the list, and every volume then waited for it. Without the list, a restarted member alone holds no volume |
+| `recheck10-old-offline-node-blocks-power-loss-recovery` | One node of 0.3.0 prevents the list, and every volume then waited for it. Exempting restarted members served old data, so that was undone (see below), and the script shows its wait again |
 
 **Narrower rules,** from reading the cases that remained:
 
 | Case | Fix | Cost |
 |---|---|---|
 | A salvage that added no member left no trace on other nodes, even if all of them ran | Every node saves its start, and its end waits for the quorum while one is running | One save on each node, and up to 50 ms |
-| A store from before the upgrade has no witnesses, so a lost history may be on one node | While no recorded node has 0.4.0, any absent node holds the volumes with an absent or restarted member | A power loss in that time waits for every node, or `--assume-current` |
+| A store has no witnesses until every node is upgraded, so a lost history may be on one node | Until then, any absent node holds the volumes with an absent or restarted member | A power loss in that time waits for every node, and a node that dies while no controller runs does not fail over, until `--assume-current` |
 | A volume that was created during the wait was held too | Its identifier is above the skipped range, so no lost history has it | None |
 
 **Two complete rules were built and rejected.** Both ran against the scenarios of cold starts, witnesses and restores. The count is of 600 volumes on 300 nodes in the
@@ -78,7 +78,7 @@ reconciler's model, after a power loss with one node that stays dead. The curren
 | A volume waits for | Fixes | Holds | Breaks |
 |---|---|---|---|
 | Each absent full member, also a stale one | The override and the salvage | 6 | 5 scenarios. A node that dies while no controller runs never fails over. After a restart of the controller in a wave, which each patch cycle with the embedded store has, the volumes of retired and dead nodes neither catch up nor fail over |
-| Every absent node, if a member is absent or has restarted | All four cases below | 600 | 9 scenarios: those, and the promise that volumes resume after a power loss without unrelated nodes. `replace node` refuses the dead node |
+| Every absent node, if a member is absent or has restarted | All cases below | 600 | 9 scenarios: those, and the promise that volumes resume after a power loss without unrelated nodes. `replace node` refuses the dead node |
 
 Either makes `--assume-current` a routine command, and that command is just as unsafe after a rollback.
 
@@ -89,7 +89,6 @@ Either makes `--assume-current` a routine command, and that command is just as u
 | To before `--assume-current`, while the minority that ran it is down. The others were cut off from it, and have saved nothing | Those nodes died while no controller ran. Their volumes must fail over |
 | To before a salvage that ran without a quorum, while its nodes are down. Requiring the quorum would only turn this into the first row | A stale member is down, as in each wave |
 | With two more nodes outside the control plane, while the node of a delta is down. Doubting two only moves the limit to three | A power loss after which one node stays dead. The assumptions allow two unnoticed rollbacks among three replicas, so docs/guarantees.md lists an exception |
-| To the middle of the upgrade, when the older nodes save no announcements, with one more node or with a lower `min_copies` | A power loss beside one dead node of 0.3.0, which `recheck10-old-offline-node-blocks-power-loss-recovery` shows |
 
 `operator2-idle-absent-node-blocks-power-loss-recovery` still waits. All three other nodes are on the control plane, so the absent one is the only evidence that could exist.
 

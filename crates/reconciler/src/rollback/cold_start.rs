@@ -13,29 +13,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use voldrain_types::{Epoch, Feature, NodeId, Role, VolumeId};
+use voldrain_types::{Epoch, NodeId, Role, VolumeId};
 
 use crate::certificates::describe_expired_nodes;
 use crate::state::{ClusterState, Node, Volume, get_quorum_size};
 use crate::{ColdStart, FleetMeasurements};
 
-/// During the upgrade to witnesses, each write of a lost history is assumed to be on this many nodes.
-const MAX_IMPLICIT_QUORUM_SIZE: usize = 2;
-
-/// Whether no recorded node can be a witness. Nothing then limits what a lost history has done.
-fn is_before_upgrade(cluster: &ClusterState) -> bool {
-    !cluster.nodes.values().any(|node| node.has_feature(Feature::SavedRevisions))
-}
-
 pub(super) fn begin_cold_start(cluster: &mut ClusterState) {
     let nodes = cluster.nodes.values().map(|node| &node.record).filter(|record| !record.disks.is_lost());
     let runs = BTreeMap::from_iter(nodes.map(|record| (record.id, record.run)));
-    let (witnesses, max_quorum_size) = match &cluster.record.history.witnesses {
-        Some(witnesses) => (witnesses.nodes.clone(), usize::MAX),
-        None if is_before_upgrade(cluster) => (runs.keys().copied().collect(), 1),
-        None => (runs.keys().copied().collect(), MAX_IMPLICIT_QUORUM_SIZE),
+    let (witnesses, quorum_size) = match &cluster.record.history.witnesses {
+        Some(witnesses) => (witnesses.nodes.clone(), get_quorum_size(witnesses.nodes.len()) as u32),
+        // Until every node is upgraded, a lost history may be on any one node.
+        None => (runs.keys().copied().collect(), 1),
     };
-    let quorum_size = get_quorum_size(witnesses.len()).min(max_quorum_size) as u32;
     let first_epoch = Epoch(cluster.record.history.get_epoch_floor());
     let cold_start =
         cluster.record.history.cold_start.get_or_insert(ColdStart { quorum_size, ..Default::default() });
@@ -82,10 +73,7 @@ pub fn advance_cold_start(cluster: &mut ClusterState, measurements: &FleetMeasur
             next.control_plane_nodes.extend(has_active_member(cluster, node).then_some(id));
         } else if has_restarted {
             next.has_restarted_witness |= witness.is_some();
-            // In mid upgrade, that doubt would make each power loss wait for the node that prevents the witnesses.
-            let is_doubted = (cluster.record.history.witnesses.is_some() || next.quorum_size <= 1)
-                && has_active_member(cluster, node);
-            next.restarted_nodes.extend(is_doubted.then_some(id));
+            next.restarted_nodes.extend(has_active_member(cluster, node).then_some(id));
         }
     }
     let mut pending_nodes = next.pending_nodes.keys().map(|id| &cluster.nodes[id]);

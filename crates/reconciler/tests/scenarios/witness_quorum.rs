@@ -353,14 +353,50 @@ fn evacuated_nodes_are_not_needed_for_a_quorum() {
     assert!(model.has_dropped_nodes_0_and_1());
 }
 
-#[test]
-fn volume_resumes_after_a_power_loss_beside_an_absent_node_of_release_0_3_0() {
+fn cut_power_beside_absent_node_of_release_0_3_0() -> Model {
     let mut model = create_previous_cluster(6);
     model.create_volume(&[2, 0, 1]);
     (0..5).for_each(|index| model.restart_node_with(index, |node| node.feature_level = None));
     model.run_for(Duration::from_secs(10));
     model.restart_on_store(model.store.clone(), &[], &[0, 1, 2, 3, 4]);
-    assert!(model.get_volume().ready && !has_warning(&model, REMEDY));
+    model
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the volume waits for an unrelated node")]
+fn volume_resumes_after_a_power_loss_beside_an_absent_node_of_release_0_3_0() {
+    let model = cut_power_beside_absent_node_of_release_0_3_0();
+    assert!(
+        model.get_volume().ready && !has_warning(&model, REMEDY),
+        "the volume waits for an unrelated node"
+    );
+}
+
+#[test]
+fn wait_for_a_node_of_release_0_3_0_ends_with_its_report_or_an_override() {
+    for remedy in [|model: &mut Model| model.start_node(5), Model::assume_store_current] {
+        let mut model = cut_power_beside_absent_node_of_release_0_3_0();
+        model.assert_volume_waits(model.get_volume().epoch, "node-5");
+        remedy(&mut model);
+        model.wait_until("the volume serves", |model| model.get_volume().ready);
+    }
+}
+
+#[test]
+fn restart_of_the_controller_in_a_wave_of_the_upgrade_beside_a_dead_node_delays_nothing() {
+    let mut model = create_previous_cluster(6);
+    model.create_volume(&[2, 0, 1]);
+    model.restart_node_with(3, |node| node.feature_level = None);
+    model.kill_node(5);
+    model.drain(&[0], "upgrade", true);
+    model.wait_for_state(&[0], NodeState::Retired);
+    model.kill_node(0);
+    model.start_cold_controller(&[0]);
+    model.restart_node_with(0, |node| node.feature_level = None);
+    model.uncordon(&[0], "upgrade");
+    model.wait_until_healthy();
+    assert!(!has_warning(&model, REMEDY));
 }
 
 /// See the known issues in README.md.
@@ -440,9 +476,7 @@ fn rollback_to_before_the_upgrade_waits_for_the_last_node() {
     check_rollback_into_the_upgrade(0);
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the volume continues from an outdated record")]
 fn rollback_to_the_middle_of_the_upgrade_waits_for_the_last_node() {
     check_rollback_into_the_upgrade(1);
 }
