@@ -34,8 +34,9 @@ served old data in the simulator. The catalog now keeps the end that the first o
 the image again, because the leader still had the old position. The first position that supersedes a missed one now leaves with the report that the volume serves, and the leader queues it as an
 urgent write (`recheck14-power-loss-after-recovery-marks-image-again`). As a planned one, it could follow the commit that ends the salvage by 0.1 s. After a power loss before that commit, the salvage runs again.
 
-The kept end made an idle image count as one at every start, also after its catch-up (`recheck14-caught-up-image-is-marked-at-every-start`, from a model that rechecked it). A mark now
-releases that end. That left a catch-up with fewer frames than the image lacks. After a missed position, a frame that starts or ends a catch-up now supersedes it, as one with an entry does. All marks precede that frame in the log. An image without replicas still logs the event at each start, until it gets one.
+The kept end made an idle image count as one at every start, also after its catch-up (`recheck14-caught-up-image-is-marked-at-every-start`, from a model that rechecked it). After a missed
+position, a frame that starts or ends a catch-up now supersedes it and releases that end, as one with an entry does. All marks precede that frame in the log. Releasing the end at the mark failed twice: a short
+catch-up stayed behind the position, and a damaged tail logs a mark at each start, so three starts hid an image (a lead from a model that tested the core part, `image_with_a_damaged_tail_lacks_its_position_after_repeated_starts`). An image without replicas still logs the event at each start, until it gets one.
 
 **Cost.** After a power loss, one absent node stops its volumes until it returns or `replace node` is run. So does a member that no other reaches. A busy single-replica volume costs one store write in 5 s, and all of them at most 100 a second. The table above has the writes for busy nodes, and each busy shard sends 12 small messages a second.
 

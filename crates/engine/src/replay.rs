@@ -192,14 +192,15 @@ impl RecoveredLog {
         Ok(Self { frames: decoded, start, head, write_error, read_error, data_read_error })
     }
 
-    /// Includes a mark of lost records and the start of a catch-up, after which the frames of that catch-up count.
+    /// Includes the start and the end of a catch-up, which supersede a missed position. A mark of lost records does not
+    /// count, because each start logs one for a damaged tail.
     pub fn has_host_write_from(&self, frame_number: u64) -> bool {
         let frames = self.frames.iter().filter(|(header, _)| header.number >= frame_number);
         let mut records = frames.flat_map(|(_, records)| records);
         records.any(|record| {
             matches!(
                 record.action,
-                Action::Apply(Record::Append { .. } | Record::Skip { .. }) | Action::MarkLostRecords
+                Action::Apply(Record::Append { .. } | Record::Skip { .. } | Record::ClearLostRecords)
             )
         })
     }

@@ -471,6 +471,38 @@ fn entry_that_was_in_flight_beside_that_of_a_corrupt_log_frame_is_kept_for_a_sal
     );
 }
 
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the intact entry is lost")]
+fn entry_of_a_replica_whose_creation_is_in_a_corrupt_log_frame_is_kept_for_a_salvage() {
+    let (disk, mut store) = create_store(1);
+    commit_write(&mut store, REPLICA, 0, 1);
+    store.run_requests();
+    drop(store);
+    // The second frame creates the replica.
+    overwrite_file(&disk, "journal-0", 4096 + 30, &[0xff; 4]);
+    assert!(open_store(&disk).get_state(REPLICA).is_some(), "the intact entry is lost");
+}
+
+#[test]
+fn image_with_a_damaged_tail_lacks_its_position_after_repeated_starts() {
+    let (disk, mut store) = create_store(1);
+    append_operation(&mut store, REPLICA, build_write(0, 1, 1));
+    store.run_requests();
+    store.create_replica(OTHER_REPLICA, VolumeId(2));
+    store.run_requests();
+    let image = disk.clone_disk();
+    commit_write(&mut store, OTHER_REPLICA, 0, 2);
+    store.run_requests();
+    let frame_end = store.get_written_frame_end(Default::default());
+    // The third frame has the tail's data in its second block.
+    overwrite_file(&image, "journal-0", 3 * 4096, &[0xff; 4]);
+    (0..3).for_each(|_| drop(open_store(&image)));
+    let mut store = open_store(&image);
+    assert!(store.get_state(REPLICA).unwrap().first_damaged_entry.is_some());
+    assert!(store.mark_lost_frames(Default::default(), frame_end), "the starts have passed the position");
+}
+
 #[test]
 fn frames_after_a_long_damaged_range_of_the_log_are_found() {
     let (disk, mut store) = create_store_with(1, StoreConfig::default());
