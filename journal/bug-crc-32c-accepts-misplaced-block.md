@@ -34,11 +34,21 @@ A voter whose disk hung or took 0.4 s for each request then held the reads of a 
 **What remains.** A block without a second in-sync copy that is misplaced before its first read or `verify`. No fix exists, as the second model
 confirmed: the stored 32 bits fit both blocks.
 
-A replica that is rebuilt from such a block alone gets XXH3 for it, and votes with its source against an intact replica that returns. Waiting for the absent replica would stop every rebuild of 0.2.0's data after the loss of two replicas. The other fix is a third kind of checksum for unconfirmed copies, in the log, the leaves and the scans. It was not attempted.
+A replica that is rebuilt from such a block alone gets XXH3 for it, and votes with its source against an intact replica that returns. Waiting for the absent replica would stop every rebuild of 0.2.0's data after the loss of two replicas.
+
+A fix without a change of format was built, and failed. A copy with XXH3 did not help to outvote a copy with CRC-32C, and reads and repairs asked every member. That passed the test below. But a target on the rebuilt
+replica still returned the wrong block, because nothing tells it to compare. And one block that is misplaced after any ordinary move became unreadable for good beside two intact copies
+(`block_that_is_misplaced_after_a_rebuild_is_repaired` failed). Both cases leave the same bytes on the three disks, so no rule can tell them apart. Keeping the CRC-32C in the copy would make it look like an original instead.
+
+The fix needs two changes of format, for which this release was closed: a third kind of checksum, in the log and the leaves, for a block that was copied without a second vote while a full member was absent, and a tagged field in
+`ScanResult` that reports it. Such a block would be compared by each read, and would not vote.
+
+A salvage takes each member's blocks in turn, and the last copy of a stamp wins, so it can spread a misplaced block too. Its members may have used one stamp for different writes, so a difference is no evidence there,
+and failing every such block would lose writes that it now keeps. No fix was built.
 
 **Cost.** The first `verify` rewrites the data of 0.2.0, at background priority. Until then a copy of it reads two sources, one range at a time,
 and every read takes two replicas. In one run of a debug build on tmpfs, with 16 reads of 4 KiB in flight, the median was 0.80 ms before `verify` and 0.48 ms after it. Three tagged fields in scans and log summaries.
 
-**Tests.** `replication/tests/replicators/misplaced_blocks.rs`, of which `single_replica_detects_a_block_that_is_misplaced_before_a_verification` and
-`replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy` are expected to
+**Tests.** `replication/tests/replicators/misplaced_blocks.rs`, of which `single_replica_detects_a_block_that_is_misplaced_before_a_verification`,
+`salvage_does_not_replace_an_intact_block_by_a_misplaced_one` and `replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy` are expected to
 fail, and `misplaced_block_with_its_own_checksum_needs_a_comparison_if_release_0_2_0_wrote_the_original`. On the real programs, a misplaced block with another seed was returned by 0.3.0 and repaired by this release.

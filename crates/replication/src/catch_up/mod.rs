@@ -417,7 +417,9 @@ impl CatchUp {
         let is_position_unknown = reply.as_ref().is_some_and(|reply| reply.committed.is_none());
         // No single source replaces a block that may be intact here: it may have rewritten its own without a second vote.
         let is_weak = reply.as_ref().is_some_and(|reply| {
-            reply.result.has_weak_checksums == Some(true)
+            // Releases before 0.4.0 do not say whether their checksums are weak.
+            let has_data = || reply.result.extents.iter().any(|extent| extent.get_data_length() > 0);
+            reply.result.has_weak_checksums.unwrap_or_else(has_data)
                 || (matches!(copy.task, Task::Repair { .. }) && context.store.has_weak_checksums(replica.id))
         });
         // Otherwise the install would give a block that may be misplaced a checksum that no read compares.

@@ -458,3 +458,56 @@ fn single_replica_detects_a_block_with_a_crc_residue_that_is_misplaced_after_its
     cluster.overwrite_stored_block(0, 5, &build_checksummed_block(6));
     assert!(cluster.run_request(build_read(5..6)) == Some(Err(HostError::UnrecoverableRead)));
 }
+
+#[test]
+fn rebuild_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release() {
+    for node in 0..2 {
+        let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+        cluster.has_old_sources = true;
+        cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
+        cluster.rebuild_node_2();
+        assert!(cluster.run_request(build_read(6..7)) == Some(Ok(build_seeded_block(6))));
+        let result = cluster.run_request(build_read(5..6));
+        assert!(
+            result == Some(Err(HostError::UnrecoverableRead)),
+            "the rebuild copied the block of one node"
+        );
+    }
+}
+
+#[test]
+fn repair_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release() {
+    for node in 1..3 {
+        let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+        cluster.has_old_sources = true;
+        cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
+        cluster.corrupt_block(0, 5);
+        let result = cluster.run_request(build_read(5..6));
+        assert!(result == Some(Err(HostError::UnrecoverableRead)), "the repair copied the block of one node");
+        cluster.corrupt_block(0, 7);
+        assert!(cluster.run_request(build_read(7..8)) == Some(Ok(build_seeded_block(7))));
+    }
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the salvage has spread the misplaced block")]
+fn salvage_does_not_replace_an_intact_block_by_a_misplaced_one() {
+    let mut cluster = start_upgraded_cluster(2, build_seeded_block);
+    cluster.overwrite_stored_block(1, 5, &build_seeded_block(6));
+    cluster.salvage_volume(0);
+    let result = cluster.run_request(build_read(5..6));
+    assert!(result != Some(Ok(build_seeded_block(6))), "the salvage has spread the misplaced block");
+}
+
+#[test]
+fn block_that_is_misplaced_after_a_rebuild_is_repaired() {
+    for node in 0..2 {
+        let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+        cluster.rebuild_node_2();
+        cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
+        cluster.move_target(node as u32, None);
+        let result = cluster.run_request(build_read(5..6));
+        assert!(result == Some(Ok(build_seeded_block(5))), "two intact copies have not outvoted node {node}");
+    }
+}
