@@ -211,7 +211,7 @@ pub struct LogSummary {
     pub tail_entries: Vec<Entry>,
     pub has_gaps: bool,
     pub is_trusted: bool,
-    /// It knows `ScanRequest::is_immediate`, unlike releases before 0.4.0.
+    /// It knows `ScanRequest::is_immediate` and `needs_comparison`, unlike releases before 0.4.0.
     pub serves_immediate_scans: bool,
     /// The position of `OpenMode::ResumeAt` matched.
     pub is_resumed: bool,

@@ -21,6 +21,8 @@ pub enum Feature {
     StopMarker,
     /// It obeys `Update::min_saved_revision`.
     SavedRevisions,
+    /// It compares a replica whose history no position proves.
+    HistoryComparison,
 }
 
 /// The level of this release. Release 0.3.0 has 1. Release 0.2.0 sends none, which is 0.
@@ -31,6 +33,7 @@ impl Feature {
         match self {
             Self::AdditionalDisks | Self::HostProbes | Self::SavedRecords => 1,
             Self::LeaseVotes
+            | Self::HistoryComparison
             | Self::SavedRevisions
             | Self::ReturningCandidates
             | Self::StalledHostReports

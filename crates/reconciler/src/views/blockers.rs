@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use voldrain_api::{Blocker, VolumeHealth};
-use voldrain_types::{Member, Role, TargetPhase};
+use voldrain_types::{Feature, Member, Role, TargetPhase};
 
 use super::placement::{describe_pending_growth, describe_replica_change};
 use super::remedies::{
@@ -146,6 +146,31 @@ fn describe_missing_source(cluster: &ClusterState, volume: &Volume) -> Option<St
 
 /// Returns what a volume that is not healthy waits for.
 pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String> {
+    let description = describe_volume_state(cluster, volume)?;
+    Some(description + &describe_needed_upgrades(cluster, volume).unwrap_or_default())
+}
+
+/// Returns the remedy for the members that the target refuses although their storage works, as a suffix.
+fn describe_needed_upgrades(cluster: &ClusterState, volume: &Volume) -> Option<String> {
+    let members = volume.get_record().members.iter().filter(|member| {
+        let (node, failures) =
+            (&cluster.nodes[&member.node], volume.observed.get_member_failures(member.node));
+        !member.role.is_required()
+            && node.is_reachable()
+            && !node.has_feature(Feature::HistoryComparison)
+            && failures.is_refused
+            && failures.count_failures(cluster.now) > 0
+            && !volume.has_storage_failed(member)
+    });
+    let names = cluster.join_node_names(members.map(|member| member.node));
+    (!names.is_empty()).then(|| {
+        format!(
+            "; upgrade {names}, whose release cannot check its replica for writes that the volume has lost"
+        )
+    })
+}
+
+fn describe_volume_state(cluster: &ClusterState, volume: &Volume) -> Option<String> {
     if let Some(description) = describe_quorum_wait(cluster, volume) {
         return Some(description);
     }

@@ -45,6 +45,8 @@ pub struct ModelNode {
     pub blocks_outbound_links: bool,
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
+    /// Targets refuse its replicas although its storage works.
+    pub has_refused_replicas: bool,
     pub has_lost_blocks: bool,
     /// Targets report that its replicas time out, its own targets too.
     pub has_replica_timeouts: bool,
@@ -599,7 +601,7 @@ impl Model {
                 || node.has_replica_timeouts
             {
                 MemberHealth::Failed(FailureReason::Timeout)
-            } else if node.has_failed_storage {
+            } else if node.has_failed_storage || node.has_refused_replicas {
                 MemberHealth::Failed(FailureReason::Refused)
             } else if member.role == Role::Syncing && member.is_full() && self.is_copying_stalled
                 || matches!(node.replica_condition, Some(ReplicaCondition::Incomplete { .. }))

@@ -123,3 +123,19 @@ fn inventory_of_release_0_2_0_erases_no_disk_of_a_member() {
         assert_eq!(list_member_disks(&model), expected, "{is_in_backup} {is_old_inventory_first}");
     }
 }
+
+#[test]
+fn volume_advises_the_upgrade_of_a_node_whose_replica_is_refused() {
+    let mut model = create_previous_cluster(3);
+    model.create_volume(&[0, 1, 2]);
+    model.change_node(2, |node| node.has_refused_replicas = true);
+    for _ in 0..2 {
+        model.run_for(Duration::from_secs(90));
+        let message = model.get_volume().message.unwrap();
+        assert!(message.contains("upgrade node-2"), "{message}");
+        model.restart_controller();
+    }
+    model.restart_node_with(2, |node| (node.feature_level, node.has_refused_replicas) = (None, false));
+    model.wait_until_healthy();
+    assert_eq!(model.get_volume().message, None);
+}

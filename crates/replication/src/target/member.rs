@@ -462,6 +462,11 @@ impl MemberState {
     /// Ends the session of a member whose history the volume's log does not include.
     pub fn reject_history(&mut self, env: &mut TargetEnv) {
         self.send(env, SessionRequest::MarkDiverged);
+        self.refuse_session(env);
+    }
+
+    /// Ends the session, and reports the member failed.
+    pub fn refuse_session(&mut self, env: &mut TargetEnv) {
         self.send(env, SessionRequest::Close);
         self.reset(env.context, Some(FailureReason::Refused));
     }

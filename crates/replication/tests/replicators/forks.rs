@@ -1,6 +1,7 @@
 //! A member whose blocks belong to an abandoned history never becomes complete.
 
 use voldrain_storage::{ALL_BLOCKS, Gap, Lineage};
+use voldrain_types::FailureReason;
 
 use super::*;
 
@@ -222,4 +223,24 @@ fn member_is_diverged_if_a_source_of_release_0_2_0_omitted_a_block_for_an_abando
 #[test]
 fn member_is_trusted_if_the_next_epoch_includes_the_writes_of_its_source_of_release_0_2_0() {
     assert_eq!(get_condition_after_copy_from_old_sources(false), ReplicaCondition::Trusted);
+}
+
+/// A skip would erase the position that shows the need for a comparison, which an older release does not record.
+#[test]
+fn member_of_an_older_release_that_precedes_the_lineage_catches_up_only_after_its_upgrade() {
+    for (lost_write_count, expected) in [(3, ReplicaCondition::Diverged), (0, ReplicaCondition::Trusted)] {
+        let mut cluster = create_fork(lost_write_count, false);
+        cluster.has_old_sources = true;
+        cluster.move_target(1, None);
+        cluster.run_for(3000 * MILLISECOND);
+        let state = cluster.replicators[2].get_store().get_state(ReplicaId(2)).unwrap();
+        assert_eq!(state.get_last_position().epoch, Epoch(1), "the member has continued the log");
+        let status = cluster.target_statuses.iter().rfind(|status| status.volume == VolumeId(0)).unwrap();
+        assert_eq!(status.members[2].health, MemberHealth::Failed(FailureReason::Refused));
+        assert!(cluster.run_request(READ).is_some_and(|result| result.is_ok()));
+
+        cluster.has_old_sources = false;
+        cluster.restart_node(2, cluster.disks[2].clone_disk());
+        assert_eq!(get_final_condition(cluster), expected);
+    }
 }
