@@ -15,7 +15,7 @@ and installing it gave it XXH3, which no read compares.
 
 **Fix.** A block with a residue is read like any other block of 0.2.0: compared, and not rewritten. Its rewrite is only queued. So that it is still compared
 in a mixed cluster, a member of an older release is asked for its data if no other votes. A rewrite, or the repair of a disputed block, waits for a second vote unless
-every other full member has the block corrupt or has lost its disk. Votes count for each block. Data from an older release needs a second source.
+every other full member has the block corrupt or has lost its disk. Votes count for each block. Data from an older release needs a second source. A member on an offline node is not asked, because each range would wait 9 s for a frozen one.
 
 **Rejected.** Making every repair wait. A block that could be read only at a later attempt must be rewritten at once, also in mid wave.
 
@@ -26,4 +26,4 @@ an older release, each read of a block with a residue is paced until its rewrite
 
 **Tests.** In `replication/tests/replicators/misplaced_blocks.rs`, these failed before: `block_that_was_read_without_a_second_vote_is_compared_once_the_other_replicas_return`,
 `verification_keeps_the_weak_checksum_of_a_block_until_another_replica_has_voted`, `disputed_block_is_not_returned_while_its_repair_has_no_second_vote`,
-`corrupt_copy_does_not_confirm_a_misplaced_block`, the two `*_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release` and `read_of_a_block_with_a_crc_residue_asks_another_member_if_the_disk_of_the_first_is_late`.
+`catch_up_does_not_wait_for_the_vote_of_an_offline_member`, `corrupt_copy_does_not_confirm_a_misplaced_block`, the two `*_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release` and `read_of_a_block_with_a_crc_residue_asks_another_member_if_the_disk_of_the_first_is_late`.

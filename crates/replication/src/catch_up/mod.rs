@@ -248,7 +248,7 @@ impl CatchUp {
         let (task, blocks) = self.select_task(state, record.size_bytes.div_ceil(BLOCK_SIZE as u64))?;
         let (first_block, epoch) = (blocks.start, record.epoch.max(state.fenced_epoch));
         let sources = &mut self.sources[get_history_index(task)];
-        sources.note_lost_disks(context, record);
+        sources.note_absent_members(context, record);
         if matches!(task, Task::Repair { .. })
             && sources.is_repair_impossible(record, replica.id, first_block, has_weak_checksums)
         {
@@ -396,7 +396,7 @@ impl CatchUp {
         let copy = self.copies.remove(self.copies.iter().position(|copy| copy.tag == tag)?);
         let sources = &mut self.sources[get_history_index(copy.task)];
         sources.has_session = replica.has_session();
-        sources.note_lost_disks(context, record);
+        sources.note_absent_members(context, record);
         let is_required = record.iter_required_members().any(|member| member.replica == copy.source);
         let source = reply.as_ref().map(|reply| CopySource {
             covered_through: match copy.task {

@@ -511,3 +511,23 @@ fn block_that_is_misplaced_after_a_rebuild_is_repaired() {
         assert!(result == Some(Ok(build_seeded_block(5))), "two intact copies have not outvoted node {node}");
     }
 }
+
+/// The controller cannot drop node 1 before node 2 has caught up.
+#[test]
+fn catch_up_does_not_wait_for_the_vote_of_an_offline_member() {
+    let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+    cluster.has_old_sources = true;
+    cluster.replicators[2] = start_replicator(2, build_config(), open_store(&MemoryDisk::new(1)));
+    let update =
+        Update { peers: vec![Peer { is_online: false, ..build_peer(1) }.into()], ..Default::default() };
+    cluster.replicators[2].handle_update(cluster.now, &update);
+    cluster.isolated_index = Some(1);
+    cluster.records[0].members[2].role = Role::Syncing;
+    cluster.move_target(0, None);
+    cluster.run_for(1000 * MILLISECOND);
+    let state = cluster.replicators[2].get_store().get_state(ReplicaId(2)).unwrap();
+    assert!(
+        state.committed.sequence.0 > 0 && state.is_complete(),
+        "the catch-up waits for the offline member"
+    );
+}
