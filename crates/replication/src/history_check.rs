@@ -35,9 +35,13 @@ impl HistoryCheck {
         let (Some(state), Some(own)) = (replica.get_state(context), record.find_member(context.node)) else {
             return;
         };
+        // A copy omits a block that its source has overwritten since. Only the target is sure to have committed that write,
+        // whose stamp exempts the block from the comparison.
+        let is_target_source = (record.find_member(record.target_node))
+            .is_some_and(|target| target.role == Role::InSync && target.replica != own.replica);
         let is_source = |member: &&Member| {
             member.replica != own.replica
-                && (member.role == Role::InSync || member.node == record.target_node)
+                && (member.node == record.target_node || (member.role == Role::InSync && !is_target_source))
                 && context.links.is_peer_online(member.node)
         };
         let sources = Vec::from_iter(record.members.iter().filter(is_source));

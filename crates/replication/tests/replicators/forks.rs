@@ -244,3 +244,19 @@ fn member_of_an_older_release_that_precedes_the_lineage_catches_up_only_after_it
         assert_eq!(get_final_condition(cluster), expected);
     }
 }
+
+/// The copy omits block 0, whose overwrite only the target has committed when the comparison starts.
+#[test]
+fn intact_member_is_trusted_if_a_block_of_its_gap_is_overwritten_during_its_catch_up() {
+    let mut cluster = create_fork(0, false);
+    cluster.records[0].members[2].role = Role::Stale;
+    cluster.move_target(1, None);
+    cluster.store_blocks(0..1);
+    cluster.refusing_indexes = vec![0, 1];
+    cluster.set_role(2, Role::Syncing);
+    cluster.run_for(10 * MILLISECOND);
+    assert_eq!(cluster.run_request(build_write(4096)), Some(Ok(Bytes::new())));
+    cluster.refusing_indexes = vec![0];
+    cluster.run_for(3000 * MILLISECOND);
+    assert_eq!(cluster.get_replica_status(2).condition, ReplicaCondition::Trusted);
+}
