@@ -31,7 +31,7 @@ each restart of its pod, and its upgrades must end unattended. The operator has 
 
 **Open.** Somebody else's orderly reboot within 2 minutes of exit code 255 still counts. The command is an arbitrary shell command, and its exit code
 is the only evidence of its success. A connection that the command's reboot ends, and one that a network fault ends before another reboot, give the same
-exit code and the same messages. Holding every such node would hold each wave of the manual's `ssh … systemctl reboot`. Only `--check` can add evidence.
+exit code and the same messages. Holding every such node unless a `--check` judges it would hold each wave of the runbook's `ssh … systemctl reboot`, which has none and must stay unattended. Only `--check` can add evidence.
 `reboot_by_somebody_else_after_exit_code_255_does_not_count_as_a_patch` is expected to fail.
 
 **Cost.** A command that reboots its node and exits with another code than 0 or 255, or whose node takes over 2 minutes

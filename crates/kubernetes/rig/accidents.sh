@@ -191,14 +191,31 @@ YAML
     wait_until check_json 'length == 2 and all(.has_secret)' run_voldrain get hosts
 }
 
-# A pod with the name of an etcd member stands in for one.
+# Starts a pod on the node $1 that has the name of the component $2, and the labels $3.
+start_component_stub() {
+    kubectl run "voldrain-$2-stub" --image example.org/voldrain:1 --image-pull-policy Never --labels "${3:-}" \
+        --overrides "{\"spec\": {\"nodeName\": \"$1\", \"hostNetwork\": true}}" --command -- voldrain-kubernetes guard >/dev/null
+}
+
 check_eviction_order() {
-    local node=${STORAGE_NODES[0]}
-    kubectl run voldrain-etcd-0-0 --image example.org/voldrain:1 --image-pull-policy Never \
-        --overrides "{\"spec\": {\"nodeName\": \"$node\", \"hostNetwork\": true}}" --command -- voldrain-kubernetes guard >/dev/null
+    local node=${STORAGE_NODES[0]} labels=app.kubernetes.io/name=voldrain,app.kubernetes.io/instance=voldrain,app.kubernetes.io/component=etcd
+    start_component_stub "$node" etcd $labels
+    start_component_stub "$node" controller
     kubectl cordon "$node" >/dev/null
-    expect_refusal 'has retired the node' evict_pod voldrain-etcd-0-0
+    expect_refusal 'has retired the node' evict_pod voldrain-etcd-stub
+    kubectl drain "$node" "--pod-selector=app.kubernetes.io/component=guard" --timeout 120s >/dev/null
+    expect_refusal 'after its etcd member' evict_pod voldrain-controller-stub
     kubectl drain "$node" --ignore-daemonsets --delete-emptydir-data --force --timeout 120s >/dev/null 2>&1
     kubectl uncordon "$node" >/dev/null
     wait_until_schedulable
+
+    # A known issue, and so an expected failure: without the operator, nothing orders the evictions.
+    start_component_stub "$node" etcd $labels
+    stop_operator
+    kubectl cordon "$node" >/dev/null
+    evict_pod voldrain-etcd-stub >/dev/null ||
+        fail "an etcd member now waits for the retirement without the operator; expect the refusal, and remove the known issue"
+    kubectl uncordon "$node" >/dev/null
+    kubectl scale deployment voldrain-operator --replicas 1 >/dev/null
+    wait_until is_operator_ready_on system
 }

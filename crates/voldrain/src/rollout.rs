@@ -13,7 +13,7 @@ const RUN_HELP: &str = "\
 The command runs under `sh -c`, for all nodes of a wave at once. It must restart the node's daemon,
 and may return before the node is back. It must exit with 0, or with ssh's 255 if the node then stops.
 A rerun repeats a command that failed. It never repeats one whose result is unknown: that node waits
-for its restart, or for `rollout retry` or `rollout release`.
+for `rollout retry` or `rollout release` or, with --check, for an orderly restart and its check.
 
 The commands and settings are stored with the rollout, and a rerun keeps the settings that it omits.
 A rollout has one runner. A second is refused, and takes over if the first has died.
@@ -23,7 +23,7 @@ window or a timeout ended, a check failed, stopped as unsafe, or nodes were left
 
 Examples:
   voldrain rollout run --label kernel-6.12 --wave-size 10 --exec 'ssh {node} sudo systemctl reboot' \\
-    --check 'ssh {node} systemctl is-system-running' --canary --until 05:30
+    --check 'ssh {node} uname -r | grep ^6.12' --canary --until 05:30
   voldrain rollout run --label restart --wave-size 2 \\
     --exec 'voldrain cluster stop --dir /tmp/lab {node} && voldrain cluster start --dir /tmp/lab {node}'";
 

@@ -11,12 +11,14 @@ use axum::{Json, Router};
 use k8s_openapi::api::core::v1::Node;
 use k8s_openapi::api::policy::v1::Eviction;
 use kube::ResourceExt;
+use kube::api::ListParams;
 use kube::core::DynamicObject;
 use kube::core::admission::{AdmissionRequest, AdmissionResponse, AdmissionReview};
 use serde_json::json;
 use voldrain_api::{Blocker, Condition, DrainRequest, ErrorKind};
 
 use super::{DRAIN_LABEL_PREFIX, Guard, ID_LABEL, get_node_name, ignore_repetition, is_cordoned};
+use crate::operator::format_selector;
 
 /// Most drains finish within this, which saves them kubectl's retry delay of 5 s.
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -42,21 +44,31 @@ fn describe_wait(node: &str, subject: &str, remaining_count: u64, blockers: &[Bl
 }
 
 impl Guard {
-    /// A drain takes the retirement first, and then the budgets of etcd and the controllers. Concurrent drains
-    /// that took them in another order would each wait for the other.
-    async fn decide_control_plane_eviction(&self, node: &Node) -> Result<Decision> {
+    /// A drain takes the retirement first, then etcd's budget, and then the controllers'. Concurrent drains that
+    /// took them in another order would each wait for the other.
+    async fn decide_control_plane_eviction(&self, pod_name: &str, node: &Node) -> Result<Decision> {
         // An autoscaler may evict the guard only after the other pods.
-        if !is_cordoned(node) || !self.is_storage_node(node) || self.is_leaving(node) {
+        if !is_cordoned(node) || self.is_leaving(node) {
             return Ok(Decision::Allow);
         }
         let name = node.name_any();
         let condition = Condition::NodesDrained { nodes: vec![name.clone()], retire: true };
-        Ok(match self.operator.voldrain.wait_until(&condition, RETIREMENT_TIMEOUT).await?.satisfied {
-            true => Decision::Allow,
-            false => Decision::Wait(format!(
+        if self.is_storage_node(node)
+            && !self.operator.voldrain.wait_until(&condition, RETIREMENT_TIMEOUT).await?.satisfied
+        {
+            return Ok(Decision::Wait(format!(
                 "this pod leaves {name} after its guard pod's eviction has retired the node"
-            )),
-        })
+            )));
+        }
+        let parameters = ListParams::default()
+            .labels(&format_selector(&self.operator.settings.release, "etcd"))
+            .fields(&format!("spec.nodeName={name}"));
+        let mut members = self.pod_api.list(&parameters).await?.items;
+        members.retain(|member| member.metadata.deletion_timestamp.is_none());
+        if members.is_empty() || members.iter().any(|member| member.name_any() == pod_name) {
+            return Ok(Decision::Allow);
+        }
+        Ok(Decision::Wait(format!("this pod leaves {name} after its etcd member")))
     }
 
     async fn decide_eviction(&self, pod_name: &str, is_dry_run: bool) -> Result<Decision> {
@@ -69,7 +81,7 @@ impl Guard {
             return Ok(Decision::Allow);
         }
         let Some(id) = pod.labels().get(ID_LABEL) else {
-            return self.decide_control_plane_eviction(&node).await;
+            return self.decide_control_plane_eviction(pod_name, &node).await;
         };
         if !is_cordoned(&node) {
             return Ok(Decision::Wait(format!(
