@@ -8,12 +8,12 @@
 
 **Cost.** A restarted agent whose volumes have all left its endpoints starts 2 s later, and connects to one of them every 2.5 to 5 s until it has a path.
 
-**The secret.** During that fallback the agent wrote its secret to the followed cluster's controllers, which could then not reconnect. It now replaces a secret there only if the log lists a configured endpoint, if that secret is the placeholder, or if no controller has been live with it for 12 s while a node answers. Replacing none would stall a host of one cluster for good after `--revoke-previous`. The cost falls on a host whose volumes have left all its endpoints: a rotation stays unfinished, with a warning, and a revocation pauses its I/O for 12 s more.
+**Open** until a configured endpoint has a path. Meanwhile the agent can manage the other cluster's controllers, and replace their secret. An empty discovery log names no cluster, and the agent has no state of its own. Never using connected nodes would stop every host whose volumes have left its endpoints. A file in /run with each subsystem's endpoints would stop a host of one cluster whose `--discovery` list is replaced.
 
-**Open** until a configured endpoint has a path. Meanwhile the agent can connect to the other cluster's nodes, and it replaces that cluster's secret if those nodes refuse all its controllers for 12 s. An empty discovery log names no cluster, and a subsystem's NQN is random, so the agent receives the same as on a host of one cluster whose volumes have left its endpoints. `restarted_agent_discovers_through_connected_nodes_*` requires it to connect there. A file in /run with each subsystem's endpoints would stop such a host if its `--discovery` list is replaced. A trial Connect with the secret would count as a clone's.
+**Tried and reverted.** During the fallback, the agent kept a secret with which some controller was live, and replaced one that had been refused for 12 s. That protected the other cluster, but left each rotation unfinished on a host of one cluster, which receives the same. A model that rechecked it found that the second rotation then locks that host out (`recheck15-second-rotation-locks-out-agent`). Deciding for each controller would still pause it for 12 s without a fault, and the Kubernetes node plugin is often in the fallback. A trial Connect with the secret would count as a clone's.
 
-The fix is a change of the protocol: the discovery controller's serial number carries the cluster's ID, and the fallback uses only nodes with the ID of a configured endpoint.
+The fix is a change of the protocol: the discovery controller's serial number carries the cluster's ID, and the fallback uses only nodes with the ID of a configured endpoint. `agent_in_its_fallback_replaces_the_secret_of_a_live_controller` guards against the regression.
 
-**Tests.** `restarted_agent_follows_the_cluster_that_is_connected_at_its_endpoint`, `agent_leaves_another_cluster_*`, `agent_whose_fallback_found_its_own_cluster_*`, `agent_asks_its_endpoint_before_*`, `withheld_secret_*`, `agent_whose_endpoint_is_down_*` and `agent_whose_endpoints_have_no_path_*`. Of these, `*_follows_no_other_cluster` is expected to fail.
+**Tests.** `restarted_agent_follows_the_cluster_that_is_connected_at_its_endpoint`, `agent_leaves_another_cluster_*`, `agent_whose_fallback_found_its_own_cluster_*` and `agent_asks_its_endpoint_before_*`. The two `agent_whose_endpoints_have_no_path_*` are expected to fail.
 
 **A regression.** The Kubernetes node plugin restarts its agent without endpoints, and then exited at every start on a machine with a volume. The rig's `authentication` showed it. Such an agent uses the connected nodes at once (`agent_without_endpoints_discovers_through_connected_nodes`).

@@ -76,8 +76,6 @@ pub struct Agent<K> {
     warned_at: BTreeMap<String, Instant>,
     /// The controllers of an earlier run that still have another secret. `None` before the first pass.
     outdated_controllers: Option<BTreeSet<String>>,
-    /// Since when a node has answered while no controller with another secret has been live, during the fallback.
-    secret_refused_since: Option<Instant>,
     /// The NSID and size of each path of the last pass.
     namespaces: BTreeSet<(u32, u64)>,
     former_attachments: FormerAttachments,
@@ -214,7 +212,6 @@ impl<K: Kernel> Agent<K> {
             source_addresses: SourceAddresses::default(),
             warned_at: BTreeMap::new(),
             outdated_controllers: None,
-            secret_refused_since: None,
             namespaces: BTreeSet::new(),
             former_attachments: FormerAttachments::default(),
             deleted_hosts: DeletedHosts::default(),
@@ -408,7 +405,7 @@ impl<K: Kernel> Agent<K> {
             self.watcher.refresh_connection();
         }
         self.rescan_after_removal(&controllers)?;
-        self.apply_secret(nodes, &controllers).await;
+        self.apply_secret(&controllers).await;
         if is_complete {
             self.remove_controllers(&nodes.subsystem_nqn, &controllers, &listed).await?;
         }
@@ -463,46 +460,18 @@ impl<K: Kernel> Agent<K> {
         Ok(())
     }
 
-    /// Returns whether the secret of `controllers` may be replaced. The fallback may follow another cluster, which would
-    /// refuse this agent's secret, so it needs a configured endpoint among `nodes`, or a present secret that stays refused.
-    async fn can_replace_secret(&mut self, nodes: &DiscoveredNodes, controllers: &[&NvmeController]) -> bool {
-        let is_configured = |endpoint| self.settings.args.discovery.contains(endpoint);
-        if self.endpoint_watcher.is_none() || nodes.endpoints.iter().any(is_configured) {
-            return true;
-        }
-        let probes = controllers.iter().map(|controller| probe_node(controller.address));
-        let is_refused = !controllers.iter().any(|controller| controller.is_live())
-            && join_all(probes).await.iter().any(Result::is_ok);
-        self.secret_refused_since =
-            is_refused.then(|| self.secret_refused_since.unwrap_or_else(Instant::now));
-        self.secret_refused_since.is_some_and(|since| since.elapsed() >= RECONNECT_TIMEOUT)
-    }
-
     /// Gives the controllers of an earlier run the current secret, which they need to reconnect.
-    async fn apply_secret(&mut self, nodes: &DiscoveredNodes, controllers: &[NvmeController]) {
+    async fn apply_secret(&mut self, controllers: &[NvmeController]) {
         let Some(secret) = self.settings.secret.as_ref().map(|secret| secret.to_text()) else { return };
         let previous_names = self.outdated_controllers.take();
-        let placeholder = get_placeholder_secret();
-        let (mut replaceable, with_other_secret): (Vec<_>, Vec<_>) = (controllers.iter())
+        let mut checks: FuturesUnordered<_> = (controllers.iter())
             .filter(|controller| previous_names.as_ref().is_none_or(|names| names.contains(&controller.name)))
             .filter(|controller| {
                 !controller.lacks_secret && !self.sysfs.has_secret(&controller.name, &secret)
             })
-            .partition(|controller| self.sysfs.has_secret(&controller.name, &placeholder));
-        let mut remaining_names = BTreeSet::new();
-        if self.can_replace_secret(nodes, &with_other_secret).await {
-            replaceable.extend(with_other_secret);
-        } else if !with_other_secret.is_empty() {
-            remaining_names.extend(with_other_secret.iter().map(|controller| controller.name.clone()));
-            self.log_warning(format!(
-                "keeping the present secret of subsystem {}, which may be another cluster's: no --discovery node \
-                 lists it; if it is this agent's, add one of its nodes to --discovery",
-                nodes.subsystem_nqn
-            ));
-        }
-        let mut checks: FuturesUnordered<_> = (replaceable.into_iter())
             .map(|controller| async move { (&controller.name, can_take_secret(controller).await) })
             .collect();
+        let mut remaining_names = BTreeSet::new();
         while let Some((name, can_take_secret)) = checks.next().await {
             if !can_take_secret {
                 remaining_names.insert(name.clone());
