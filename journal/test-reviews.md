@@ -260,34 +260,44 @@ These cases within others have none: a rollback to before the removal of most no
 
 ## Fifth review for 0.4.0
 
-A model that did not write the changes read those to existing tests from c834a78 to 22c1759, and ran nothing.
+A model that did not write the changes read those to existing tests from c834a78 to 2a83284, and ran nothing.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|
 | 4f24b94 | `salvage_fences_the_members_that_only_hosts_reach` and `members_that_only_their_host_reaches_*` | The command must first refuse. After a wrong `--powered-off`, the write follows 7 s later instead of at once | **Looser,** and justified: no salvage waits for a lease now, and the refusal is stricter. A write in those 7 s can be lost, but only after a wrong statement |
 | 4f24b94 | The other two `salvage_fences_*` that relied on a lease, `paused_members_*`, `override_continues_*` and `members_that_recover_volume_abandoned_*` | They pass `--powered-off`. The paused members are away for 15 s instead of 5 | As strict on data, and stricter in the three that assert the refusal |
-| 4f24b94 | Six scenarios of `absent_targets`, and `salvage_outlasts_the_lease_across_a_change_of_leader` | Removed with the wait for a lease | Justified: the refusal that four of them asserted is now unconditional, and has its test. **No test keeps a lease revoked across an election,** on which no promise depends |
+| 4f24b94 | Six scenarios of `absent_targets`, and `salvage_outlasts_the_lease_across_a_change_of_leader` | Removed with the wait for a lease | Justified: the refusal that four of them asserted is now unconditional, and has its test. The revocation across an election lost its test, and got another in 1e8f01e |
 | 4f24b94 | `salvage_outlasts_the_lease_of_a_target_whose_clock_was_stopped` | An expected failure became a test of the refusal | Justified: the old one required a stall that no fix can give. The resumed target's write must now survive |
 | 0390b4c | Three rollout scenarios, `random_rollouts`, `successor_takes_over_*` and `interrupted_runner_*` | After a lost runner they need a check or `release` | Looser on unattended progress, a recorded cost. Stricter on the answer: the old assertions counted any restart as the patch |
 | 0390b4c | `frozen_runner_*` | The node is `unresolved` until the runner's late result | Stricter |
 | 40fcbc8 | `cluster_that_has_deleted_most_of_its_witnesses_*` | The last deletion must be refused until `--assume-current` | Looser on availability, a recorded cost of a fix for old data. It adds a cold start |
 | 3169676 | `misplaced_block_with_its_own_checksum_*` in the engine | The store reports the block for a comparison instead of failing the read | Looser in the engine, and justified: the failed read led to the repair that certified the block. The replicators' tests still require the right data |
 | 2211dc5 | `image_from_the_last_seconds_*` | An expected failure passes, with five seeds and one more round of writes | As strict: the power still fails 1 s after the lost writes. The last 0.2 s are a new expected failure, which must fail in any of five seeds |
-| 99d395f | `rollback_to_before_the_upgrade_*` | An expected failure passes, and the middle of the upgrade is a new one | Stricter |
-| 3169676, ce0998f, 235f71e, 2211dc5, 0390b4c | Five other expected failures | They pass, with the same or more assertions | Stricter |
+| 99d395f, f74bd3a | `rollback_to_before_the_upgrade_*` | An expected failure passes, also for the middle of the upgrade | Stricter |
+| f74bd3a | `volume_resumes_after_a_power_loss_beside_an_absent_node_of_release_0_3_0` | It became an expected failure | **Looser on availability,** a recorded cost of that fix for old data. A new test asserts the wait and both remedies |
+| 3169676, 235f71e, 2211dc5, 0390b4c | Four other expected failures | They pass, with the same or more assertions | Stricter |
 | 33b1afa, ffb6d05, 14cc72d | The rig and `.ci/run` | Seven new scenarios precede `patching`, and `rollback` reboots a machine. `outdated_backup` deletes its host with `--force` | Stricter. That option only prepares the backup |
+| aaa7072 | The rig's `eviction_order` | It also orders a controller, and ends with an expected failure | Stricter |
+| ce0998f, 2a83284 | The agent's secret in its fallback | An expected failure passed, and is one again. The four tests of the reverted fix are removed | As strict as at c834a78, with one more test for the regression |
+| f167092 | `salvage_from_a_stale_member_needs_no_statement_*` | It removes the file that has the block, and waits for the member's role | Stricter: it now asserts that the member is damaged |
+| 1ab8224 | The fixtures of the size lease | They pass the echoed time | As strict |
+| 173c191 | The independent check's `second-runner` | The node must stay unresolved and retired until `release` | Stricter: a crash used to resolve it |
+| 173c191 | Its `store-restore` | Where two nodes stop with the control plane, it runs `--assume-current` | **Looser on availability,** a recorded cost of the witnesses. It first asserts the wait, and CI now runs it |
+| 173c191 | All its procedures | They first wait for `replicas-balanced` | **An easier workload:** no drain or rollout starts beside an earlier balancing. Justified only for those that place replicas. No check of data changed |
+| 173c191 | `--procedures` and `--move-bandwidth` | The first skips the interface checks, and the second speeds moves up | As strict: only the two new runs use them |
 
 The other changes move a test's steps into a function, or add tests.
 
 | Issue | Verdict on its argument |
 |---|---|
-| [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. The rebuilt copy's vote has a fix that changes a format, and **was not attempted** |
-| [A rolled-back store](bug-cold-start.md) | The attempts are real, and the histories cannot be told apart. But the second rule fixed all four cases, so **a fix exists, and was declined for its cost in availability:** one dead node would hold every volume after a power loss. For the middle of the upgrade that cost ends with the upgrade, and is already accepted before it |
+| [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. Holds for the rebuilt copy's vote, after a real attempt: a test shows what it broke, and the fix changes a format. For the salvage, **no fix was attempted** |
+| [A rolled-back store](bug-cold-start.md) | The attempts are real, and the histories cannot be told apart. But the second rule fixed every case, so **a fix exists, and was declined for its cost in availability:** one dead node would hold every volume after a power loss. f74bd3a then applied it to the middle of the upgrade, where that cost is temporary |
 | [Clones](bug-clones-meet-without-a-leader.md) | Holds. The lost refusal reduces to clones on different nodes, for which no fix exists |
 | [Images](bug-disk-images.md) | Holds, after a second real attempt, which shortened the window from 5 s to 0.7 s. Only a witness for each write would close it |
 | [Forged records](bug-forged-restore-records.md) | Holds: the attempt failed, and an expected failure shows why. Signatures change a format |
 | [A privileged pod](bug-writable-read-only-device.md) | Holds, as before |
-| [Exit code 255](bug-failed-command-counts-as-done.md) | The two reboots cannot be told apart. **A fix exists and was not tried:** accept 255 only with a `--check`, as after a lost runner. That holds no wave of the example in docs/rollouts.md, only those of the runbook's |
-| [A hole in the log](bug-log-hole-drops-later-entries.md) | Plausible: keeping the entries without a commit needs a stored list. **It was not attempted.** The loss needs `--accept-data-loss` |
+| [Exit code 255](bug-failed-command-counts-as-done.md) | The two reboots cannot be told apart. **A fix exists, and was declined without an attempt:** accept 255 only with a `--check`, as after a lost runner. The runbook's command of 0.3.0 has none, and would no longer run unattended |
+| [A hole in the log](bug-log-hole-drops-later-entries.md) | Plausible: keeping the entries without a commit needs a stored list, and those of a lost creation need the volume in each record. **Neither was attempted.** The loss needs `--accept-data-loss` |
+| [The size under a waiver](bug-size-lease-from-old-heartbeats.md) | Holds for the nodes, whose fix changes the protocol. **A fix in the leader exists and was not tried:** keep a growth pending while a member is offline, which the README advises by hand. It would delay growths beside a dead node |
 
 Each `should_panic` test has a known issue, and each known issue has an expected failure.
