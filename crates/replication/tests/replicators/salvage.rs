@@ -366,12 +366,9 @@ fn catch_up_repairs_the_corrupt_block_of_a_damaged_tail_without_a_read() {
     cluster.check_tail_blocks(1);
 }
 
-/// See the known issues in README.md.
-#[test]
-#[should_panic(expected = "the replica fails on a page that its volume has given up")]
-fn replica_whose_last_write_is_in_its_unreadable_leaf_stays_usable_after_a_salvage() {
-    let mut cluster = create_last_copy();
-    let leaf = cluster.locate_block(1, 0).leaf;
+/// Salvages on node 2, while node 1 cannot read the leaf of `block`. Requires node 1 to outlast its writeback.
+fn check_salvage_beside_unreadable_leaf(mut cluster: Cluster, block: u64) {
+    let leaf = cluster.locate_block(1, block).leaf;
     cluster.disks[1].set_bad_sector(&leaf.file_name, leaf.offset);
     cluster.salvage_volume(2);
     for _ in 0..400 {
@@ -380,6 +377,38 @@ fn replica_whose_last_write_is_in_its_unreadable_leaf_stays_usable_after_a_salva
     }
     let has_failed = cluster.get_replica_status(1).is_failed();
     assert!(!has_failed, "the replica fails on a page that its volume has given up");
+}
+
+/// Grows the volume by `added_block_count`, and checks a salvage beside the last leaf, which lacks the last write.
+fn check_salvage_beside_unreadable_last_leaf(added_block_count: u64) {
+    let mut cluster = Cluster::start();
+    let first_block = cluster.records[0].size_bytes / BLOCK_SIZE as u64;
+    cluster.records[0].size_bytes += added_block_count * BLOCK_SIZE as u64;
+    cluster.set_role(2, Role::Stale);
+    cluster.store_blocks(first_block..first_block + 2);
+    cluster.store_blocks(0..1);
+    cluster.records[0].members.remove(0);
+    cluster.records[0].members[1].role = Role::InSync;
+    check_salvage_beside_unreadable_leaf(cluster, first_block);
+}
+
+#[test]
+fn replica_with_an_unreadable_leaf_stays_usable_after_a_salvage() {
+    check_salvage_beside_unreadable_last_leaf(256);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the replica fails on a page that its volume has given up")]
+fn replica_whose_unreadable_leaf_exceeds_the_volume_stays_usable_after_a_salvage() {
+    check_salvage_beside_unreadable_last_leaf(160);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the replica fails on a page that its volume has given up")]
+fn replica_whose_last_write_is_in_its_unreadable_leaf_stays_usable_after_a_salvage() {
+    check_salvage_beside_unreadable_leaf(create_last_copy(), 0);
 }
 
 /// See the known issues in README.md.
