@@ -531,3 +531,31 @@ fn catch_up_does_not_wait_for_the_vote_of_an_offline_member() {
         "the catch-up waits for the offline member"
     );
 }
+
+#[test]
+fn member_that_replaces_a_late_voter_detects_a_misplaced_block() {
+    let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+    cluster.overwrite_stored_block(0, 0, &build_seeded_block(6));
+    cluster.stalled_index = Some(1);
+    assert!(cluster.run_request(READ) != Some(Ok(build_seeded_block(6))), "the read had no vote");
+    assert_eq!(cluster.replicators[2].get_store().get_statistics().disk_read_count, 1);
+    cluster.stalled_index = None;
+    cluster.run_for(500 * MILLISECOND);
+    assert!(cluster.responses.pop().map(|response| response.result) == Some(Ok(build_seeded_block(0))));
+}
+
+#[test]
+fn late_voter_is_asked_last_for_30_s() {
+    let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+    cluster.stalled_index = Some(1);
+    assert!(cluster.run_request(READ) == Some(Ok(build_seeded_block(0))));
+    cluster.stalled_index = None;
+    for (block, delay_ms, expected_count) in [(1, 28_000, 0), (2, 3000, 1)] {
+        cluster.run_for(delay_ms * MILLISECOND);
+        let count_reads =
+            |cluster: &Cluster| cluster.replicators[1].get_store().get_statistics().disk_read_count;
+        let previous_count = count_reads(&cluster);
+        assert!(cluster.run_request(build_read(block..block + 1)) == Some(Ok(build_seeded_block(block))));
+        assert_eq!(count_reads(&cluster) - previous_count, expected_count, "block {block}");
+    }
+}
