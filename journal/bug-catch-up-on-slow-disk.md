@@ -30,7 +30,8 @@ again, so its unfinished replacement was deleted as surplus. The old one is now 
 **Cost.** A node that is out of sync for most of `rebuild_after` is rebuilt, also if no single verdict was long.
 
 **Still open.** A disk that saturates while others do not looks like a faulty one unless it does 1.5 times their work. In the simulator, the busiest of
-six equal disks, with a third more work than the median, got a verdict at 1 of 16 bandwidths. No fix was tried: a lower factor would keep faulty disks in service.
+six equal disks, with a third more work than the median, got a verdict at 1 of 16 bandwidths. A factor of 1.15 for disks was tried, in the symptom detector alone and in the starvation detector too. That disk got its verdict both times, at 1,050 KiB/s with seed 0, and the cause was not traced.
+A still lower factor was not tried, because each step exempts the faulty disks of more nodes. Nodes report only the time above 10 ms, so the leader cannot see that the other disks are close to their limit too.
 
 **Tests.** `replicas_on_a_disk_that_relapses_after_each_probe_are_rebuilt_elsewhere` failed before the fix, and
 `replicas_stay_on_a_disk_that_is_in_sync_for_most_of_the_time_between_verdicts` bounds it. `disk_that_saturates_first_among_equal_ones_is_not_degraded` is expected to fail.

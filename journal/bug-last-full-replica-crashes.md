@@ -12,6 +12,6 @@
 
 **With a spare node,** the rollout kept the node retired and refused its command until the spare node had copied the whole volume. It now releases the node in that case too, and the target moves to it once it has the delta's writes. That node is patched a wave later. `retired_node_whose_command_has_not_started_catches_up_during_a_restore_on_a_spare_node` failed before. Two simulations passed without a change: a restore yields to a replica that returns from its reboot, and a node whose retirement has not finished takes its volume back.
 
-**No fix exists for the rest,** after `drain --retire` or once the command has started. A write needs two copies, and only one running node is not retired. So the volume must use a retired node, acknowledge one copy, or wait. The first makes a node required whose operator has been told that it may lose power or its disk, which was [a bug of its own](bug-unretired-while-executing.md). For nodes that are down, a wave would have to leave two full replicas running.
+**No fix exists for the rest,** after `drain --retire` or once the command has started. A write needs two copies, and only one running node is not retired. So the volume must use a retired node, acknowledge one copy, or wait. The first makes a node required whose operator has been told that it may lose power or its disk, which was [a bug of its own](bug-unretired-while-executing.md). It was tried again as a last resort, for a volume without an eligible node, and the simulator's check of retirements (P5) failed at once. For nodes that are down, a wave would have to leave two full replicas running.
 
 **Tests.** `volume_resumes_on_a_retired_node_whose_command_has_not_started` failed before the fix. In the simulator, `a_volume_without_a_spare_node_resumes_after_its_last_full_replica_crashes` is expected to fail. `a_volume_without_a_spare_node_resumes_once_a_retired_node_is_uncordoned` and `a_volume_is_restored_from_running_retired_nodes_after_its_last_full_replica_crashes` pass.

@@ -14,9 +14,9 @@
 
 **A drain** said that a replica was being built, for ever, while the only source could not read a block. It now names the remedy (`drain_names_the_block_that_its_only_source_cannot_read`).
 
-**Open.** Neither wait loses data, and no fix was built for either.
+**Open.** Neither wait loses data.
 
 - A store waits as a whole for the one replica that may need its log. Hidden frames may name any free block, and the next checkpoint reuses the log's file, so going on needs a second store beside the first.
-- A copy waits for a block that its only source cannot read. It could end with the block marked corrupt, but the leader must then keep the source through every evacuation, rebuild and change of leader, and tell that case from a block that is corrupt everywhere, which must keep nothing. The source's node could still not be emptied. Meanwhile the new replica has every other block, and receives every write.
+- A copy waits for a block that its only source cannot read. It could end with the block marked corrupt, but the leader must then keep the source through every evacuation, rebuild and change of leader, and tell that case from a block that is corrupt everywhere, which must keep nothing. The source's node could still not be emptied. Meanwhile the new replica has every other block, and receives every write. Counting an unreadable block as lost was tried alone. The rebuild ended, but a resync then also completed without an acknowledged write that two disks only failed to read (`unreadable_map_page_is_repaired_while_a_gap_remains` failed), and nothing would keep those disks.
 
 **Tests.** `engine/tests/store/unreadable_pages.rs`. `unreadable_log_fails_only_a_replica_that_has_no_other_copy` and `rebuild_ends_although_its_only_source_cannot_read_a_block` are expected to fail.
