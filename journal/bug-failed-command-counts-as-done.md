@@ -26,7 +26,8 @@ gets a wave of its own, which costs at most one more wave (`machine_of_the_only_
 
 **Somebody else's orderly reboot after a lost runner** counted too. That was left at first, because the Kubernetes operator loses its runner with
 each restart of its pod, and its upgrades must end unattended. The operator has evidence of its own, though: the pod's revision. Such a start now stays
-`unresolved` unless a `--check` can judge it, and the operator releases a node whose pod is current
+`unresolved` unless a `--check` can judge it, and the operator releases a node whose pod runs. Releasing only current pods left a node retired after a rollback
+(`recheck15-rollback-after-lost-runner-never-continues`, found by a model that tested the fix). An outdated one gets another turn or the next rollout
 (`reboot_by_somebody_else_after_the_loss_of_the_runner_does_not_count_as_a_patch`, and the rig's `lost_runner`).
 
 **Open.** Somebody else's orderly reboot within 2 minutes of exit code 255 still counts. The command is an arbitrary shell command, and its exit code

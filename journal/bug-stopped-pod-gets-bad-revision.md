@@ -7,6 +7,8 @@
 **Cause.** The operator replaces every outdated pod that does not run, so that `helm rollback` works. A booting pod looks the same.
 
 **Fix.** It replaces none while the newest revision's rollout is paused, failed or aborted, or waits for a pod's restart. A rollback is a newer revision, without such a rollout.
+A second bad revision has no rollout either (`recheck15-second-upgrade-replaces-rebooted-pod`, found by a model that tested the fix), so the same holds for a pod that is
+pending in any unfinished rollout.
 Judging by the pod's status was rejected: a pod that is unschedulable or lacks a mount never reaches `CrashLoopBackOff`.
 
 **Cost.** After an abort, an outdated pod that cannot start stays until you delete it or upgrade again.

@@ -165,12 +165,13 @@ check_standby() {
     wait_until check_json '.status.readyReplicas == 3' kubectl get statefulset voldrain-controller
 }
 
-# The backup lacks the secret of guest-1, and the node of a deleted Machine.
+# The backup lacks the last secret of guest-1, and the node of a deleted Machine.
 check_outdated_backup() {
     local node host_nqn
     host_nqn=$(kubectl get csinode guest-1 -o 'jsonpath={.spec.drivers[0].nodeID}')
-    run_voldrain delete host "$host_nqn" --force >/dev/null
     run_voldrain backup store - >"$RIG/store.backup"
+    kubectl exec "$(find_pod csi-node guest-2)" -c driver -- cat /state/secret |
+        kubectl exec -i deployment/voldrain-operator -- voldrain host-secret set --host "$host_nqn" --file - >/dev/null
     kubectl scale statefulset voldrain-controller --replicas 0 >/dev/null
     kubectl wait pod voldrain-controller-0 --for delete --timeout 120s >/dev/null
     "$BINARY_DIRECTORY/voldrain" controller restore "$RIG/store.backup" --data-dir "$RIG/system/lib/voldrain/controller" --force >/dev/null
@@ -188,7 +189,7 @@ YAML
     for node in "${STORAGE_NODES[@]}"; do ip link set "$node" master bridge0; done
     wait_until check_json "$HAS_HOOK_FILTER | not" kubectl get machine later
     wait_until_schedulable
-    wait_until check_json 'length == 2 and all(.has_secret)' run_voldrain get hosts
+    wait_until check_json '.warnings | all(contains("is refused") | not)' run_voldrain status
 }
 
 # Starts a pod on the node $1 that has the name of the component $2, and the labels $3.

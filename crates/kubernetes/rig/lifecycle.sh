@@ -92,15 +92,18 @@ check_upgrade_order() {
     wait_until_upgraded
 }
 
-# The command restarts a pod as the operator's does, and then kills its runner.
+# The command restarts a pod as the operator's does, and then kills its runner. An upgrade makes that pod outdated.
 check_lost_runner() {
-    local label=helm-upgrade-0-lost exit_code=0
+    local label=helm-upgrade-0-lost node=${STORAGE_NODES[0]} exit_code=0 run_id
+    run_id=$(run_voldrain get nodes "$node" -o json | jq '.[0].run_id')
     # shellcheck disable=SC2016
-    run_voldrain rollout run --daemon-only --label $label --wave-size 1 --claim-timeout 2s "${STORAGE_NODES[0]}" \
+    run_voldrain rollout run --daemon-only --label $label --wave-size 1 --claim-timeout 30s "$node" \
         --exec 'voldrain-kubernetes restart-storage-pod --release voldrain {node} && kill -KILL $PPID' || exit_code=$?
     ((exit_code == 137)) || fail "the runner ended with $exit_code, expected SIGKILL"
+    wait_until check_json ".[0] | .online and .run_id != $run_id" run_voldrain get nodes "$node"
+    change_values --set storage.resources.requests.cpu=12m
     wait_until check_json '.state == "completed" and .nodes[0].phase == "done"' run_voldrain rollout status --label $label
-    wait_until_schedulable
+    wait_until_upgraded
 }
 
 has_no_controller() {
@@ -203,11 +206,21 @@ call_driver_with() {
 }
 
 check_rollback() {
+    local revision
+    revision=$(helm status voldrain --namespace voldrain -o json | jq .version)
     upgrade_chart --set 'storage.configuration=unknown_key = 1'
     wait_until check_json 'any(.items[].status.containerStatuses[]?; .name == "node" and .restartCount > 0)' \
         kubectl get pods "$(select_component storage)"
     reboot_with_outdated_pod "$(run_voldrain get nodes -o json | jq -r 'map(select(.online)) | last | .name')" rollout
-    helm rollback voldrain --namespace voldrain >/dev/null
+
+    log_step "an attempt at a repair fails too"
+    wait_until check_json 'map(select(.online)) | length == 3' run_voldrain get nodes
+    upgrade_chart --set 'storage.configuration=unknown_key = 2'
+    # The new operator has an empty log.
+    kubectl delete pod "$(select_component operator)" >/dev/null
+    wait_until is_operator_ready_on system
+    reboot_with_outdated_pod "$(run_voldrain get nodes -o json | jq -r 'map(select(.online)) | last | .name')" rollout
+    helm rollback voldrain "$revision" --namespace voldrain >/dev/null
     wait_until_upgraded
 }
 

@@ -92,7 +92,7 @@ pub async fn check_output_formats(cluster: &mut LocalCluster) -> Result<()> {
     Ok(())
 }
 
-/// A change takes effect once. Its repetition succeeds and changes nothing, but may be logged.
+/// A change takes effect once. Its repetition succeeds and changes nothing, and is not logged.
 pub async fn check_repeated_commands(cluster: &mut LocalCluster) -> Result<()> {
     cluster.start("--nodes 4").await?;
     cluster.write_file("volumes.yaml", "volumes: [{name: b, size: 4KiB}]")?;
@@ -125,10 +125,7 @@ pub async fn check_repeated_commands(cluster: &mut LocalCluster) -> Result<()> {
         let subject = format!("the cluster after a second `{arguments}`");
         let (second_snapshot, second_events) = run_and_take_snapshot(arguments).await?;
         expect_equal(&subject, &second_snapshot, &snapshot)?;
-        // Each `host-secret` command is logged, also if it changes nothing.
-        if !arguments.starts_with("host-secret") {
-            expect_equal(&format!("the events after a second `{arguments}`"), &second_events, &events)?;
-        }
+        expect_equal(&format!("the events after a second `{arguments}`"), &second_events, &events)?;
         previous_snapshot = snapshot;
     }
     Ok(())

@@ -28,8 +28,8 @@ const SECRET_FILE: &str = "secret";
 const NEXT_SECRET_FILE: &str = "secret.next";
 /// Registering again restores a host record that was deleted.
 const REGISTRATION_INTERVAL: Duration = Duration::from_secs(3600);
-/// Between the checks that the cluster still has the secret of a machine without volumes.
-const SECRET_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// The same for a machine without volumes.
+const IDLE_REGISTRATION_INTERVAL: Duration = Duration::from_secs(60);
 /// Shorter than the kubelet's timeout of two minutes.
 const DEVICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Between the checks while authentication is being turned on or off.
@@ -196,27 +196,15 @@ impl Host {
             }
             let is_removal_pending = self.args.no_authentication && self.args.find_secret_file().is_some();
             let interval = if is_removal_pending { TRANSITION_INTERVAL } else { REGISTRATION_INTERVAL };
-            _ = timeout(interval.min(self.args.secret_lifetime), self.wait_until_secret_is_lost()).await;
+            _ = timeout(interval.min(self.args.secret_lifetime), self.wait_until_idle()).await;
         }
     }
 
-    /// A restored or rebuilt control store gets back only the secrets of hosts that have volumes.
-    async fn wait_until_secret_is_lost(&self) {
-        let is_lost = async || -> Result<bool> {
-            if self.args.no_authentication || self.sysfs.has_devices(&self.host_nqn)? {
-                return Ok(false);
-            }
-            let request = self.args.build_request(None)?;
-            let response: HostResponse = self.args.operator.send_request(HOST_PATH, &request).await?;
-            Ok(response.has_secret == Some(false))
-        };
+    /// A restore of the control store can lose the secret, without which a machine gets no volume.
+    async fn wait_until_idle(&self) {
         loop {
-            sleep(SECRET_CHECK_INTERVAL).await;
-            if is_lost()
-                .await
-                .inspect_err(|error| tracing::debug!("cannot check the secret: {error:#}"))
-                .unwrap_or(false)
-            {
+            sleep(IDLE_REGISTRATION_INTERVAL).await;
+            if self.sysfs.has_devices(&self.host_nqn).is_ok_and(|has_devices| !has_devices) {
                 return;
             }
         }

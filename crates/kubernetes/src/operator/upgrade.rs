@@ -8,7 +8,7 @@ use k8s_openapi::api::apps::v1::ControllerRevision;
 use k8s_openapi::api::core::v1::Pod;
 use kube::api::{DeleteParams, ListParams, Preconditions};
 use kube::{Api, ResourceExt};
-use voldrain_api::{HoldReason, Rollout, RolloutAction, RolloutNodePhase, RolloutState};
+use voldrain_api::{HoldReason, Rollout, RolloutAction, RolloutNode, RolloutNodePhase, RolloutState};
 
 use super::guard::get_node_name;
 use super::{ClusterSettings, Operator, compute_short_hash, format_selector, repeat_pass};
@@ -77,7 +77,7 @@ pub fn is_node_running(pod: &Pod) -> bool {
 struct StoragePods {
     /// Starts the label of each rollout of the newest revision.
     revision_prefix: String,
-    /// Those of the newest revision whose nodes run and are online.
+    /// Those of the newest revision whose nodes are online.
     current: Vec<Pod>,
     outdated_online: Vec<Pod>,
     outdated_offline: Vec<Pod>,
@@ -124,7 +124,7 @@ async fn list_storage_pods(operator: &Operator) -> Result<StoragePods> {
         |pod: &Pod| nodes.iter().any(|node| Some(&*node.name) == get_node_name(pod) && node.online);
     let (mut current, outdated): (Vec<_>, _) =
         pods.into_iter().partition(|pod| pod.labels().get(HASH_LABEL) == Some(hash));
-    current.retain(|pod| is_online(pod) && is_node_running(pod));
+    current.retain(|pod| is_online(pod));
     let (outdated_online, outdated_offline) = outdated.into_iter().partition(is_online);
     // The numbers start again after a reinstallation, which keeps the rollouts in the control store.
     let uid_hash = compute_short_hash(&newest.uid().unwrap_or_default());
@@ -132,17 +132,23 @@ async fn list_storage_pods(operator: &Operator) -> Result<StoragePods> {
     Ok(StoragePods { revision_prefix, current, outdated_online, outdated_offline })
 }
 
+fn is_unfinished_upgrade(rollout: &Rollout) -> bool {
+    rollout.label.starts_with(LABEL_PREFIX) && !rollout.state.is_finished()
+}
+
 async fn unblock_rollouts(operator: &Operator) -> Result<()> {
     let rollouts = operator.voldrain.list_rollouts().await?;
-    let is_own = |rollout: &&Rollout| rollout.label.starts_with(LABEL_PREFIX) && !rollout.state.is_finished();
-    for rollout in rollouts.iter().filter(is_own) {
+    for rollout in rollouts.iter().filter(|rollout| is_unfinished_upgrade(rollout)) {
         let pods = list_storage_pods(operator).await?;
-        // A runner ends with its operator's pod. A pod of the newest revision then replaces the result of its command.
-        let upgraded_nodes = rollout.nodes.iter().filter(|node| {
+        // A runner and its commands end with their operator's pod. The pods' revisions replace the results: a node that
+        // has not restarted gets another turn, and one that is still outdated gets the next rollout.
+        let running_pods =
+            pods.current.iter().chain(&pods.outdated_online).filter(|pod| is_node_running(pod));
+        let unresolved_nodes = rollout.nodes.iter().filter(|node| {
             node.phase == RolloutNodePhase::Unresolved
-                && pods.current.iter().any(|pod| get_node_name(pod) == Some(&node.name))
+                && running_pods.clone().any(|pod| get_node_name(pod) == Some(&node.name))
         });
-        let releases = upgraded_nodes.map(|node| RolloutAction::Release { node: node.name.clone() });
+        let releases = unresolved_nodes.map(|node| RolloutAction::Release { node: node.name.clone() });
         // The nodes that it has restarted get a later revision only from the next rollout, which has its last nodes too.
         let is_superseded = rollout.state == RolloutState::Running
             && rollout.hold.as_ref().is_some_and(|hold| hold.reason == HoldReason::NodesUnavailable)
@@ -154,11 +160,22 @@ async fn unblock_rollouts(operator: &Operator) -> Result<()> {
     Ok(())
 }
 
-/// Fails while the rollout of `revision_prefix` is stopped or waits for a pod, since that revision may be unable to start.
-async fn check_revision_advances(operator: &Operator, revision_prefix: &str) -> Result<()> {
-    let rollouts = operator.voldrain.list_rollouts().await?;
-    for rollout in rollouts.iter().filter(|rollout| rollout.label.starts_with(revision_prefix)) {
-        let is_restarting = rollout.nodes.iter().any(|node| node.phase == RolloutNodePhase::Restarting);
+/// Fails while the rollout of `revision_prefix`, or an unfinished one that has yet to restart `pod`, is stopped or
+/// waits for another pod. The newest revision may then be unable to start.
+async fn check_revision_advances(operator: &Operator, revision_prefix: &str, pod: &Pod) -> Result<()> {
+    let is_pending = |node: &RolloutNode| {
+        node.phase == RolloutNodePhase::Pending && get_node_name(pod) == Some(&node.name)
+    };
+    let mut rollouts = operator.voldrain.list_rollouts().await?;
+    rollouts.retain(|rollout| {
+        rollout.label.starts_with(revision_prefix)
+            || is_unfinished_upgrade(rollout) && rollout.nodes.iter().any(is_pending)
+    });
+    for rollout in rollouts {
+        let is_restarting = rollout.nodes.iter().any(|node| {
+            matches!(node.phase, RolloutNodePhase::Restarting | RolloutNodePhase::Unresolved)
+                && get_node_name(pod) != Some(&node.name)
+        });
         let is_stopped =
             matches!(rollout.state, RolloutState::Paused | RolloutState::Failed | RolloutState::Aborted);
         ensure!(
@@ -175,12 +192,16 @@ async fn check_revision_advances(operator: &Operator, revision_prefix: &str) -> 
 async fn replace_stopped_pods(operator: &Operator) -> Result<()> {
     let pods = list_storage_pods(operator).await?;
     operator.are_online_storage_pods_current.store(pods.outdated_online.is_empty(), Ordering::Relaxed);
+    let mut result = Ok(());
     for pod in pods.outdated_offline.iter().filter(|pod| !is_node_running(pod)) {
         check_controllers_upgraded(operator).await?;
-        check_revision_advances(operator, &pods.revision_prefix).await?;
-        delete_pod(&Api::default_namespaced(operator.kubernetes.clone()), pod).await?;
+        match check_revision_advances(operator, &pods.revision_prefix, pod).await {
+            Ok(()) => delete_pod(&Api::default_namespaced(operator.kubernetes.clone()), pod).await?,
+            // It may wait for a later pod of this list.
+            Err(error) => result = Err(error),
+        }
     }
-    Ok(())
+    result
 }
 
 async fn upgrade_storage_pods(operator: &Operator, cluster: &ClusterSettings) -> Result<()> {

@@ -76,8 +76,12 @@ pub fn set_host_secret(
         Some(_) if request.revoke_previous => format!("set the secret of {nqn} and revoked any other"),
         Some(_) => format!("set the secret of {nqn}"),
     };
+    // The node plugins repeat their secrets, which would displace the other events.
+    let is_changed = record.secret != secrets;
     cluster.change_host_secret(id, secrets);
-    cluster.log_event("host-secret", Some(actor), None, None, message);
+    if is_changed {
+        cluster.log_event("host-secret", Some(actor), None, None, message);
+    }
     Ok(Accepted { reply: PendingReply::Host(request.host_nqn), keys: vec![RecordKey::Host(id)] })
 }
 

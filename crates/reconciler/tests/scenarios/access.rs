@@ -107,6 +107,15 @@ fn previous_secret_is_dropped_once_the_new_one_has_replaced_it_on_every_associat
 }
 
 #[test]
+fn repeated_secret_logs_no_event() {
+    let mut model = create_attached_volume(&[0, 1, 2]);
+    for key in [1, 1, 2, 2] {
+        set_secret(&mut model, key);
+    }
+    assert_eq!(model.events.iter().filter(|event| event.kind == "host-secret").count(), 2);
+}
+
+#[test]
 fn clone_that_one_node_detects_makes_the_initiator_ambiguous_on_all_nodes() {
     let mut model = create_attached_volume(&[0, 1, 2]);
     let addresses = vec!["192.0.2.1".to_owned()];
