@@ -58,6 +58,8 @@ struct Cluster {
     has_old_sources: bool,
     /// These nodes refuse the scans that would return data, as with a disk that has just hung.
     refusing_indexes: Vec<usize>,
+    /// This node refuses every scan, as with a disk that is known to hang.
+    hung_index: Option<usize>,
     /// The links to node 1, if they have a finite bandwidth.
     slow_link: Option<SlowLink>,
     responses: Vec<HostResponse>,
@@ -192,6 +194,7 @@ impl Cluster {
             stalled_index: None,
             has_old_sources: false,
             refusing_indexes: Vec::new(),
+            hung_index: None,
             slow_link: None,
             responses: Vec::new(),
             verify_reports: Vec::new(),
@@ -287,6 +290,9 @@ impl Cluster {
                         result.take_if(|scan| {
                             scan.result.extents.iter().any(|extent| extent.get_data_length() > 0)
                         });
+                    }
+                    if let (true, Reply::Scan { result, .. }) = (self.hung_index == Some(index), &mut reply) {
+                        *result = None;
                     }
                     if let Reply::Session { body: SessionReply::Opened(summary), .. } = &mut reply {
                         summary.serves_immediate_scans &= !self.has_old_sources;

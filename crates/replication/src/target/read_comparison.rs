@@ -31,6 +31,8 @@ pub(super) struct ReadComparison {
     /// The last of them has yet to answer `scan_tag`.
     pub asked_nodes: Vec<NodeId>,
     pub scan_tag: u64,
+    /// Those of `asked_nodes` that have refused their scans, as with a hung disk.
+    pub refusing_nodes: Vec<NodeId>,
     /// When the first member was asked, until another has been asked in its stead.
     first_request_at: Option<Timestamp>,
 }
@@ -58,6 +60,7 @@ impl ReadComparison {
             committed,
             asked_nodes: Vec::new(),
             scan_tag: 0,
+            refusing_nodes: Vec::new(),
             first_request_at: Some(now),
         }
     }
@@ -110,6 +113,13 @@ impl Target {
         if self.request_votes(env, comparison) {
             comparison.asked_nodes.remove(late_index);
         }
+    }
+
+    /// Whether a block has no vote, although a member that has refused its scan is still in sync.
+    pub(super) fn lacks_refused_vote(&self, comparison: &ReadComparison) -> bool {
+        let is_in_sync =
+            |node: &NodeId| self.record.find_member(*node).is_some_and(|member| member.role == Role::InSync);
+        !comparison.weak_blocks.is_empty() && comparison.refusing_nodes.iter().any(is_in_sync)
     }
 
     /// Asks the next member for the blocks without a vote. Returns false if there is no such block or member.

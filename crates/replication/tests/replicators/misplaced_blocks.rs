@@ -559,3 +559,25 @@ fn late_voter_is_asked_last_for_30_s() {
         assert_eq!(count_reads(&cluster) - previous_count, expected_count, "block {block}");
     }
 }
+
+#[test]
+fn read_waits_until_an_in_sync_member_with_a_hung_disk_votes_or_is_dropped() {
+    for is_dropped in [false, true] {
+        let mut cluster = start_upgraded_cluster(2, build_seeded_block);
+        cluster.records[0].min_copies = 1;
+        cluster.send_records();
+        cluster.overwrite_stored_block(0, 5, &build_seeded_block(6));
+        cluster.hung_index = Some(1);
+        let block = if is_dropped { 4 } else { 5 };
+        assert!(cluster.run_request(build_read(block..block + 1)).is_none(), "the read had no vote");
+        let expected = if is_dropped {
+            cluster.set_role(1, Role::Stale);
+            Ok(build_seeded_block(4))
+        } else {
+            cluster.hung_index = None;
+            Err(HostError::UnrecoverableRead)
+        };
+        cluster.run_for(500 * MILLISECOND);
+        assert!(cluster.responses.pop().map(|response| response.result) == Some(expected), "{is_dropped}");
+    }
+}
