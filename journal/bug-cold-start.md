@@ -70,7 +70,6 @@ A model that rechecked the quorum found these:
 |---|---|---|
 | A salvage that added no member left no trace on other nodes, even if all of them ran | Every node saves its start, and its end waits for the quorum while one is running | One save on each node, and up to 50 ms |
 | A store has no witnesses until every node is upgraded, so a lost history may be on one node | Until then, any absent node holds the volumes with an absent or restarted member | A power loss in that time waits for every node, and a node that dies while no controller runs does not fail over, until `--assume-current` |
-| A volume that was created during the wait was held too | Its identifier is above the skipped range, so no lost history has it | None |
 
 **Two complete rules were built and rejected.** Both ran against the scenarios of cold starts, witnesses and restores. The count is of 600 volumes on 300 nodes in the
 reconciler's model, after a power loss with one node that stays dead. The current rule holds none of them.
@@ -89,6 +88,9 @@ Either makes `--assume-current` a routine command, and that command is just as u
 | To before `--assume-current`, while the minority that ran it is down. The others were cut off from it, and have saved nothing | Those nodes died while no controller ran. Their volumes must fail over |
 | To before a salvage that ran without a quorum, while its nodes are down. Requiring the quorum would only turn this into the first row | A stale member is down, as in each wave |
 | With two more nodes outside the control plane, while the node of a delta is down. Doubting two only moves the limit to three | A power loss after which one node stays dead. The assumptions allow two unnoticed rollbacks among three replicas, so docs/guarantees.md lists an exception |
+
+Two finds of a model that rechecked these rules are stalls that `--assume-current` ends. `recheck16-upgrade-beside-dead-node-keeps-quorum-of-one` is the cost of the rule for upgrades.
+In `recheck16-controller-restart-holds-exempt-volume`, a second cold start holds a salvaged volume again, because both share one record. Keeping the first one's epoch needs a new field, and was not built.
 
 `operator2-idle-absent-node-blocks-power-loss-recovery` still waits. All three other nodes are on the control plane, so the absent one is the only evidence that could exist.
 

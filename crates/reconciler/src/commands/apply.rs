@@ -21,6 +21,7 @@ use crate::RecordKey;
 use crate::disks::views::list_disk_statuses;
 use crate::placement::{Location, Placement, Reservations, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
+use crate::rollback::cold_start::check_names_unused;
 use crate::state::{
     ClusterState, MAX_VOLUMES_PER_HOST, Priority, describe_disk, generate_uuid, get_disk_name,
 };
@@ -65,6 +66,11 @@ pub fn apply_volumes(
         })
         .collect();
     let mut steps = steps?;
+    if !claims.attachment_counts.is_empty()
+        || steps.iter().any(|(_, step)| matches!(step, Step::Create { .. }))
+    {
+        check_names_unused(cluster)?;
+    }
     for (nqn, &volume_count) in &claims.attachment_counts {
         check_host_confirmed(cluster, nqn)?;
         check_free_nsids(cluster, nqn, volume_count)?;

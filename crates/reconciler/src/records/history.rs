@@ -72,7 +72,7 @@ pub struct ColdStart {
     pub has_restarted_witness: bool,
     /// How many of them have saved a revision of any lost history that has promoted a member or lowered `min_copies`.
     pub quorum_size: u32,
-    /// Only the leaders since the start of the wait have used this epoch, a later one, or a higher volume identifier.
+    /// Only the leaders since the start of the wait have used this epoch or a later one.
     pub first_epoch: Epoch,
 }
 
@@ -83,6 +83,10 @@ impl ColdStart {
         let missing_count = self.pending_witnesses.len() + self.unreliable_witnesses.len();
         missing_count + usize::from(includes_restarted && self.has_restarted_witness)
             >= self.quorum_size as usize
+    }
+
+    pub(crate) fn has_restarted_members(&self) -> bool {
+        !self.control_plane_nodes.is_empty() || !self.restarted_nodes.is_empty()
     }
 
     /// Ends the wait for `id`, which no longer counts as evidence.

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use voldrain_api::{ApiError, ErrorKind};
 use voldrain_types::{Epoch, NodeId, Role, VolumeId};
 
 use crate::certificates::describe_expired_nodes;
@@ -77,10 +78,9 @@ pub fn advance_cold_start(cluster: &mut ClusterState, measurements: &FleetMeasur
         }
     }
     let mut pending_nodes = next.pending_nodes.keys().map(|id| &cluster.nodes[id]);
-    let has_restarted_members = !next.control_plane_nodes.is_empty() || !next.restarted_nodes.is_empty();
     let may_wait = pending_nodes.clone().any(may_reveal_rollback)
         && (pending_nodes.any(|node| has_active_member(cluster, node))
-            || has_restarted_members && next.may_hide_quorum(true));
+            || next.has_restarted_members() && next.may_hide_quorum(true));
     if !may_wait {
         end_cold_start(cluster);
     } else if next != *previous {
@@ -143,6 +143,26 @@ pub fn describe_missing_witnesses(cluster: &ClusterState, volume: &Volume) -> St
          may be on {}; start each, {declaration}or run `voldrain recover store --assume-current` if the store was not rolled back",
         cluster.abbreviate_node_names(iter_silent_nodes(cluster))
     )
+}
+
+/// Refuses a new volume or attachment after a power loss, while a lost history may have used its name or namespace
+/// identifier on the absent nodes.
+pub fn check_names_unused(cluster: &ClusterState) -> Result<(), ApiError> {
+    let is_refused = cluster
+        .record
+        .history
+        .cold_start
+        .as_ref()
+        .is_some_and(|cold_start| cold_start.may_hide_quorum(true) && cold_start.has_restarted_members());
+    if !is_refused || iter_silent_nodes(cluster).next().is_none() {
+        return Ok(());
+    }
+    let message = format!(
+        "no volume is created or attached, because the control plane has restarted, and if its store was rolled back, \
+         later volumes may be on {}; start each, or run `voldrain recover store --assume-current` if the store was not rolled back",
+        cluster.abbreviate_node_names(iter_silent_nodes(cluster))
+    );
+    Err(ApiError::new(ErrorKind::Unavailable, message))
 }
 
 /// Returns why the leader leaves the volume as it is, once no further node is about to report.

@@ -374,13 +374,11 @@ fn pause_rollout(cluster: &mut ClusterState, mut rollout: RolloutRecord) {
 /// reached those values.
 fn skip_counters(cluster: &mut ClusterState, min_revision: u64) {
     let unix_time_us = cluster.get_unix_time_ms() * 1000;
-    let record = &mut cluster.record;
-    // The skipped range also separates the identifiers of earlier volumes from later ones.
-    let next = min_revision.max(unix_time_us).max(record.last_volume.0 + ELECTION_MARGIN);
+    let (record, next) = (&mut cluster.record, min_revision.max(unix_time_us));
     let (first, last) = (record.revision.next(), StoreRevision(next - 1));
     record.history.add_skipped_range(SkippedRange { first, last, may_diverge: true });
     record.revision = StoreRevision(next);
-    record.last_volume.0 = next;
+    record.last_volume.0 = next.max(record.last_volume.0 + ELECTION_MARGIN);
     record.last_replica.0 = next.max(record.last_replica.0 + ELECTION_MARGIN);
 }
 

@@ -103,9 +103,8 @@ impl ClusterState {
     pub fn is_awaiting_witnesses(&self, volume: &Volume) -> bool {
         let Some(cold_start) = &self.record.history.cold_start else { return false };
         let record = volume.get_record();
-        let history_epoch = if record.is_salvaging() { record.epoch } else { record.history_epoch };
-        // `recover volume` has given up those writes, and no lost history has a volume that was created during the wait.
-        if cold_start.first_epoch <= history_epoch || cold_start.first_epoch.0 < record.id.0 {
+        // `recover volume` has given up those writes.
+        if cold_start.first_epoch <= if record.is_salvaging() { record.epoch } else { record.history_epoch } {
             return false;
         }
         let is_pending = |member: &Member| cold_start.pending_nodes.contains_key(&member.node);

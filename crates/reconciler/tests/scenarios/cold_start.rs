@@ -357,19 +357,55 @@ fn erased_ephemeral_disks_are_not_awaited_as_witnesses() {
     model.wait_until("the volume serves", |model| model.get_volume().ready);
 }
 
+/// Creates the volume `new` on nodes 3 to 5, while the others are down if `are_others_down`. Then returns the store to
+/// before that, and starts only the others.
+fn roll_back_creation(node_count: usize, are_others_down: bool) -> Model {
+    let mut model = create_cluster(node_count);
+    model.run_for(Duration::from_secs(1));
+    let (backup, other_nodes) = (model.store.clone(), Vec::from_iter((0..3).chain(6..node_count)));
+    if are_others_down {
+        kill_nodes(&mut model, other_nodes.clone());
+        model.run_for(Duration::from_secs(40));
+    }
+    model.apply(vec![api::VolumeSpec { hosts: Vec::new(), ..build_spec("new", &[3, 4, 5]) }]).unwrap();
+    model.wait_until("the new volume serves", |model| model.core.get_volume("new").unwrap().ready);
+    model.restart_on_store(backup, &[], &other_nodes);
+    model
+}
+
 #[test]
-fn volume_that_is_created_during_the_wait_serves_until_the_next_cold_start() {
-    let mut model = create_cluster(6);
-    let epoch = model.get_volume().epoch;
-    model.restart_on_store(model.store.clone(), &[], &[0, 1, 3]);
-    (0..4).for_each(|index| model.nodes[index].replica_condition = None);
-    model.apply(vec![build_spec("new", &[0, 1, 3])]).unwrap();
-    let is_ready = |model: &Model| model.core.get_volume("new").unwrap().ready;
-    model.wait_until("the new volume serves", is_ready);
-    model.restart_controller();
+fn no_volume_is_created_or_attached_while_the_absent_nodes_may_hide_a_quorum() {
+    let mut model = roll_back_creation(6, true);
+    let attachment =
+        api::VolumeSpec { hosts: vec![get_host_nqn(1)], shared: Some(true), ..build_spec("volume", &[]) };
+    for spec in [api::VolumeSpec { hosts: Vec::new(), ..build_spec("new", &[]) }, attachment] {
+        let error = model.apply(vec![spec]).unwrap_err();
+        assert!(error.kind == ErrorKind::Unavailable && error.message.contains(REMEDY), "{error}");
+    }
+    model.apply(vec![build_spec("volume", &[])]).unwrap();
+    restart_nodes(&mut model, 3..6);
+    wait_for_recovery(&mut model);
+    assert!(model.core.get_volume("new").unwrap().ready);
+    model.apply(vec![build_spec("next", &[])]).unwrap();
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "an empty volume takes the name of one that the store lacks")]
+fn name_of_a_volume_that_was_created_without_a_quorum_is_not_reused_after_a_rollback() {
+    let result = roll_back_creation(12, true).apply(vec![build_spec("new", &[])]);
+    assert!(result.is_err(), "an empty volume takes the name of one that the store lacks");
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the salvaged volume waits again")]
+fn salvaged_volume_stays_exempt_from_the_wait_after_a_restart_of_the_controller() {
+    let mut model = create_cluster(4);
+    model.restart_on_store(model.store.clone(), &[], &[0, 1, 2]);
+    model.recover_volume(0, &[3]).unwrap();
+    model.wait_until("the volume serves", |model| model.get_volume().ready);
+    model.start_cold_controller(&[]);
     model.run_for(LONG_TIME);
-    assert!(is_ready(&model));
-    model.assert_volume_waits(epoch, "node-2, node-4, node-5");
-    model.restart_on_store(model.store.clone(), &[], &[0, 1, 3]);
-    assert!(!is_ready(&model));
+    assert!(!has_warning(&model, REMEDY), "the salvaged volume waits again");
 }

@@ -1,0 +1,16 @@
+# A new volume took the name and namespace of one that a rolled-back store lacked
+
+**Found by** a model that rechecked the cold start (`recheck16-volume-created-in-cold-start-replaces-lost-one`).
+
+**Symptom.** The store was rolled back in place to before `db`, whose nodes were absent. `apply` created an empty `db` with the same namespace identifier, and 16 of 16 blocks read wrong.
+
+**Cause.** Only a recovery refused new names, and a creation left no trace on other nodes.
+
+**Wrong guess.** A volume that is created during the wait was first exempted from it, because no lost history has its data. That made it serve at once under the old name, and was undone.
+
+**Fix.** After a power loss, no volume is created or attached while the absent nodes may hide a quorum of witnesses.
+
+**Open.** A volume that was created while most nodes were down leaves no trace on them. That store and those reports are the same as after a power loss with three dead nodes, so refusing
+would let any dead node block all new volumes. Making each creation wait for the quorum would close it, at the cost of all creations during a large outage, and was not built.
+
+**Test.** `no_volume_is_created_or_attached_while_the_absent_nodes_may_hide_a_quorum`. `name_of_a_volume_that_was_created_without_a_quorum_…` is expected to fail.
