@@ -409,3 +409,23 @@ fn salvaged_volume_stays_exempt_from_the_wait_after_a_restart_of_the_controller(
     model.run_for(LONG_TIME);
     assert!(!has_warning(&model, REMEDY), "the salvaged volume waits again");
 }
+
+#[test]
+fn witnesses_reveal_a_rollback_to_before_a_creation() {
+    let error = roll_back_creation(12, false).apply(vec![build_spec("new", &[])]).unwrap_err();
+    assert!(error.message.contains("may be known to node-3, node-4, node-5"), "{error}");
+}
+
+#[test]
+fn witnesses_reveal_a_rollback_to_before_an_attachment() {
+    let mut model = Model::new(12, 12);
+    let known_host = api::VolumeSpec { hosts: vec![get_host_nqn(1)], ..build_spec("other", &[3, 4, 5]) };
+    let detached = api::VolumeSpec { hosts: Vec::new(), ..build_spec("volume", &[3, 4, 5]) };
+    model.create_volumes(vec![known_host, detached]);
+    model.run_for(Duration::from_secs(1));
+    let backup = model.store.clone();
+    model.create_volumes(vec![api::VolumeSpec { hosts: vec![get_host_nqn(1)], ..build_spec("volume", &[]) }]);
+    // The holders of records are absent too.
+    model.restart_on_store(backup, &[], &[7, 8, 9, 10, 11]);
+    assert!(model.core.get_summary().store_rollback.is_some());
+}
