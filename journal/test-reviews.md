@@ -260,7 +260,7 @@ These cases within others have none: a rollback to before the removal of most no
 
 ## Fifth review for 0.4.0
 
-A model that did not write the changes read those to existing tests from c834a78 to 2a83284, and ran nothing.
+A model that did not write the changes read those to existing tests from c834a78 to a2aadb2, and ran nothing.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|
@@ -285,6 +285,10 @@ A model that did not write the changes read those to existing tests from c834a78
 | 173c191 | Its `store-restore` | Where two nodes stop with the control plane, it runs `--assume-current` | **Looser on availability,** a recorded cost of the witnesses. It first asserts the wait, and CI now runs it |
 | 173c191 | All its procedures | They first wait for `replicas-balanced` | **An easier workload:** no drain or rollout starts beside an earlier balancing. Justified only for those that place replicas. No check of data changed |
 | 173c191 | `--procedures` and `--move-bandwidth` | The first skips the interface checks, and the second speeds moves up | As strict: only the two new runs use them |
+| 8880ba8 | Its repeated commands | A repeated `host-secret` may log no event either | Stricter |
+| 8880ba8 | The rig's `lost_runner` and `rollback` | An upgrade makes the unresolved pod outdated, within a claim of 30 s instead of 2, and a second bad revision follows | Stricter |
+| 8880ba8 | The rig's `outdated_backup` | It changes the secret after the backup instead of deleting the host, and waits until no warning says "is refused" | Justified: the old steps missed the bug. **The new assertion is weaker in form:** nothing requires that the warning appeared first |
+| 3c0805f | `volume_that_is_created_during_the_wait_*` | Removed with its rule | Justified: it required what gave a lost volume's name to an empty one. Its replacement requires the refusal |
 
 The other changes move a test's steps into a function, or add tests.
 
@@ -292,6 +296,7 @@ The other changes move a test's steps into a function, or add tests.
 |---|---|
 | [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. Holds for the rebuilt copy's vote, after a real attempt: a test shows what it broke, and the fix changes a format. For the salvage, **no fix was attempted** |
 | [A rolled-back store](bug-cold-start.md) | The attempts are real, and the histories cannot be told apart. But the second rule fixed every case, so **a fix exists, and was declined for its cost in availability:** one dead node would hold every volume after a power loss. f74bd3a then applied it to the middle of the upgrade, where that cost is temporary |
+| [A new volume after a rollback](bug-new-volume-replaces-lost-one.md) | Holds at the cold start. **A fix exists and was not built:** each creation could wait for the quorum, and none would end while most nodes are down |
 | [Clones](bug-clones-meet-without-a-leader.md) | Holds. The lost refusal reduces to clones on different nodes, for which no fix exists |
 | [Images](bug-disk-images.md) | Holds, after a second real attempt, which shortened the window from 5 s to 0.7 s. Only a witness for each write would close it |
 | [Forged records](bug-forged-restore-records.md) | Holds: the attempt failed, and an expected failure shows why. Signatures change a format |
