@@ -78,6 +78,10 @@ pub struct Fixture {
 }
 
 impl Fixture {
+    pub fn has_old_binary(&self, node: &Daemon) -> bool {
+        Some(&*node.program.borrow()) == self.old_binary.as_ref()
+    }
+
     pub async fn check_recovery(&self) -> Result<()> {
         self.cluster.list_daemons().for_each(|daemon| daemon.check_running());
         ensure!(!report::has_violations(), "the run ended at its first violation");

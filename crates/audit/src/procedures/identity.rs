@@ -91,7 +91,7 @@ pub async fn check_wrong_disks(fixture: &Fixture, are_swapped: bool, rng: &mut S
     devices[0].write_all_blocks().await;
     load.start_workers(&devices);
     kill_daemons(nodes.iter().copied()).await?;
-    let is_old = |node: &Daemon| Some(&*node.program.borrow()) == fixture.old_binary.as_ref();
+    let is_old = |node: &Daemon| fixture.has_old_binary(node);
     let (mut running_nodes, mut upgrades) = (Vec::new(), Vec::new());
     for (&node, &owner) in nodes.iter().zip(nodes.iter().cycle().skip(1)) {
         if are_swapped {
@@ -99,8 +99,9 @@ pub async fn check_wrong_disks(fixture: &Fixture, are_swapped: bool, rng: &mut S
         } else {
             start_without_disk(node).await?;
         }
-        // As the changelog says, the older release exits on a disk of the newer one. It must leave it intact.
-        if are_swapped && is_old(node) && !is_old(owner) {
+        // 0.2.0 exits on a disk of a newer release, and 0.3.0 is refused. Both must leave it intact.
+        let version = &api.get(&format!("/v1/nodes/{}", node.name)).await?["software_version"];
+        if are_swapped && version == "0.2.0" && !is_old(owner) {
             node.wait_for_exit().await?;
         } else {
             running_nodes.push(node);

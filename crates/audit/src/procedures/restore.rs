@@ -162,16 +162,24 @@ fn summarize_record(record: &Value) -> Value {
 
 /// Grows the volume, detaches host 0 and attaches host 2. Returns its devices, which are under load.
 async fn change_volume(fixture: &Fixture, [detached, kept]: [Device; 2]) -> Result<[Device; 2]> {
-    let Fixture { api, load, .. } = fixture;
+    let Fixture { api, cluster, load, .. } = fixture;
     let (volume, path) = (&kept.volume, kept.volume.get_api_path());
     let size = 2 * volume.get_size();
     api.post(&format!("{path}/grow"), json!({"size": size})).await?;
     detached.host.expect_removal(detached.nsid);
     api.post(&format!("{path}/detach"), json!({"host_nqn": get_host_nqn(0), "force": true})).await?;
+    let ready_condition = json!({"condition": "volumes-ready", "volumes": [volume.name]});
+    // With a replica on a node before 0.4.0, a volume grows only while it is detached.
+    if cluster.nodes.iter().any(|node| fixture.has_old_binary(node)) {
+        kept.host.expect_removal(kept.nsid);
+        api.post(&format!("{path}/detach"), json!({"host_nqn": get_host_nqn(1), "force": true})).await?;
+        api.require(ready_condition.clone()).await?;
+        api.post(&format!("{path}/attach"), json!({"host_nqn": get_host_nqn(1)})).await?;
+    }
     let record = api.post(&format!("{path}/attach"), json!({"host_nqn": get_host_nqn(2)})).await?;
-    api.require(json!({"condition": "volumes-ready", "volumes": [volume.name]})).await?;
+    api.require(ready_condition).await?;
     volume.extend_to(size);
-    let devices = [Device::new(volume, &record, &load.hosts[2])?, kept];
+    let devices = [Device::new(volume, &record, &load.hosts[2])?, Device::new(volume, &record, &kept.host)?];
     load.start_workers(&devices);
     Ok(devices)
 }
