@@ -186,6 +186,33 @@ The goal of 5,000 faults and 200 power losses is met only by the sum over all bu
 - **The tmpfs under the ext4 images filled up** on a machine with 8 GiB, which failed every disk at once.
 - **The soak measured log files that no longer exist**, so those series were always zero.
 
+## 0.4.0
+
+Release builds ran, mostly two clusters at a time, on four cores of a shared machine, at load averages of 40 to 200 and with up to 57% steal. The data was
+in memory. No run had a lost write, a stale read, a wrong block or replicas that differed. The upgrade from 0.1.0, the soaks and the separate machines were not repeated.
+
+| Pre-release build | Runs, and those that ended early | Faults, and their kinds | Procedures, and their kinds | Million requests | Longest planned request, and under overload |
+|---|---|---|---|---|---|
+| Of about c834a78f | 15, 10 | 566, all 46 | 89, all 26 | 68 | 737 ms, 3.8 s |
+| 2a832840 | 7, 2 | 215, 45 | 34, all 26 | 28 | 488 ms, 2.7 s |
+
+On each build all 40 interface scenarios passed. Rolling upgrades from 0.3.0 passed on both, and one from 0.2.0 on the second. Eight runs on the first build and six on the second had `--move-bandwidth 64MiB`.
+
+| Runs | Why they ended | Outcome |
+|---|---|---|
+| 5 | A balancing outlasted the 90 s of a recovery. All volumes were healthy, and moves kept completing | At a high latency, balancing gets its minimum of 0.33 MB/s a disk. With seed 1244, 0.3.0 failed alike at the same time. The limit stays, and `--move-bandwidth` avoids that pace |
+| 1 | A loop device without an injected fault was degraded, and failed two probes (seed 1276) | Like seed 70017 above. A second run of that seed passed, but ended before that episode. CPU starvation is likely, and not proven |
+| 1 | The check expected a crash to resolve a rollout's start | It now requires `unresolved` and `retired` after a crash or a reboot, and posts `release`. CI runs it |
+| 2 | It expected failovers beside two nodes that had stopped with the control plane | It now requires the wait, and runs `recover store --assume-current`. CI runs it |
+| 1 | A volume "trusted one restarted replica" | An earlier balancing had moved a replica to a node that kept running. Procedures now wait for `replicas-balanced` |
+| 1 | It expected an attached volume to grow beside nodes of 0.3.0 | It detaches that volume |
+| 1 | It expected 0.3.0 to exit on a disk of 0.4.0, as 0.2.0 does | 0.3.0 opens it, and is refused as foreign. Three such disks were intact afterwards |
+
+**Open: a host counts as its own clone.** A further run on 2a832840, which the table omits, found it once (`--seed 3009 --faults hold-bytes --procedures swapped-disks
+--duration 6m --move-bandwidth 64MiB --upgrade-from` 0.3.0, after the last node's upgrade). The bytes of the host with the timeouts of Linux to one node were held for 2.0 s. The host abandoned that
+association and reconnected after 1 s, and was refused as a clone. Its paths were new, so all but one were evicted, and a rollout's drain waited for minutes.
+`status` named `delete conflict`. There was no time for a fix or a test.
+
 ## Results up to release 0.2.0
 
 The figures are for release builds, not the `dist` profile of the packages. A request is one NVMe command.
