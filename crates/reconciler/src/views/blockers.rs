@@ -54,8 +54,9 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
             "no-delta-node",
             format!(
                 "fewer than {} copies would remain, and no other schedulable node can hold a delta replica; \
-                 uncordon, start or add a node, or retire fewer nodes at once",
-                record.min_copies
+                 uncordon, start or add a node, or retire fewer nodes at once{}",
+                record.min_copies,
+                describe_needed_upgrades(cluster, volume).unwrap_or_default()
             ),
         ),
         BlockerCause::EphemeralDisk(node) => (

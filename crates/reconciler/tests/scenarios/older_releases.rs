@@ -139,3 +139,15 @@ fn volume_advises_the_upgrade_of_a_node_whose_replica_is_refused() {
     model.wait_until_healthy();
     assert_eq!(model.get_volume().message, None);
 }
+
+#[test]
+fn retirement_advises_the_upgrade_of_a_node_whose_replica_is_refused() {
+    let mut model = create_previous_cluster(3);
+    model.create_volume(&[0, 1, 2]);
+    model.change_node(2, |node| node.has_refused_replicas = true);
+    model.run_for(Duration::from_secs(90));
+    model.drain(&[1], "upgrade", true);
+    model.run_for(Duration::from_secs(5));
+    let blockers = format!("{:?}", model.check_ok_to_stop(&[1]));
+    assert!(blockers.contains("upgrade node-2"), "{blockers}");
+}

@@ -73,6 +73,8 @@ pub(crate) struct CatchUp {
     /// The queued blocks that are readable here, but differ on another replica or are corrupt there.
     disputed_blocks: BTreeSet<u64>,
     is_backfilling: bool,
+    /// A gap has started at zero in this run. The gap of a disputed block does not show that any more.
+    has_started_rebuild: bool,
     /// What a backfill has yet to copy. It is no gap, because the delta stays complete and required
     /// meanwhile. A restart continues at `ReplicaState::backfilled_block_count`.
     backfill_ranges: VecDeque<Range<u64>>,
@@ -246,6 +248,7 @@ impl CatchUp {
         }
         let has_weak_checksums = context.store.has_weak_checksums(replica.id);
         let (task, blocks) = self.select_task(state, record.size_bytes.div_ceil(BLOCK_SIZE as u64))?;
+        self.has_started_rebuild |= matches!(task, Task::FillGap { after: SequenceNumber(0), .. });
         let (first_block, epoch) = (blocks.start, record.epoch.max(state.fenced_epoch));
         let sources = &mut self.sources[get_history_index(task)];
         sources.note_absent_members(context, record);
@@ -417,9 +420,11 @@ impl CatchUp {
         let is_position_unknown = reply.as_ref().is_some_and(|reply| reply.committed.is_none());
         // No single source replaces a block that may be intact here: it may have rewritten its own without a second vote.
         let is_weak = reply.as_ref().is_some_and(|reply| {
-            // Releases before 0.4.0 do not say whether their checksums are weak.
+            // Releases before 0.4.0 do not say whether their checksums are weak. A resync believes them, because it copies
+            // only recent writes, and its volume may be waiting for it.
+            let is_resync = matches!(copy.task, Task::FillGap { .. }) && !self.has_started_rebuild;
             let has_data = || reply.result.extents.iter().any(|extent| extent.get_data_length() > 0);
-            reply.result.has_weak_checksums.unwrap_or_else(has_data)
+            reply.result.has_weak_checksums.unwrap_or_else(|| !is_resync && has_data())
                 || (matches!(copy.task, Task::Repair { .. }) && context.store.has_weak_checksums(replica.id))
         });
         // Otherwise the install would give a block that may be misplaced a checksum that no read compares.

@@ -7,6 +7,7 @@ use voldrain_types::{Member, ReplicaId, Role, SequenceNumber, VolumeRecord};
 
 use super::task::{PendingCopy, Task};
 use super::votes::Votes;
+use crate::LinkClass;
 use crate::context::Context;
 
 /// The latest write of a block that a complete replica has reported corrupt.
@@ -35,8 +36,8 @@ pub(super) struct SourceHistory {
     unconfirmed_loss: Option<(ReplicaId, u64, SequenceNumber)>,
     /// The members whose disks an operator has given up.
     lost_sources: Vec<ReplicaId>,
-    /// The members on offline nodes. A scan of one that is frozen would take seconds to fail.
-    offline_sources: Vec<ReplicaId>,
+    /// The members that are offline, degraded or behind a failed link. Each scan of one could take seconds.
+    faulty_sources: Vec<ReplicaId>,
     /// A target uses the replica. Otherwise the record may be from a restored store, and lack members.
     pub has_session: bool,
 }
@@ -63,7 +64,7 @@ impl SourceHistory {
         let is_untried_voter = |member: &Member| {
             member.role == Role::InSync
                 && member.replica != copy.source
-                && (member.replica == copy.destination || !self.offline_sources.contains(&member.replica))
+                && (member.replica == copy.destination || !self.faulty_sources.contains(&member.replica))
                 && (member.replica != copy.destination || matches!(copy.task, Task::Repair { .. }))
                 && (!self.has_failed(member.replica) || self.unconfirmed_sources.contains(&member.replica))
         };
@@ -88,9 +89,13 @@ impl SourceHistory {
     pub fn note_absent_members(&mut self, context: &Context, record: &VolumeRecord) {
         let lost_members = record.members.iter().filter(|member| context.links.is_peer_disk_lost(member));
         self.lost_sources = lost_members.map(|member| member.replica).collect();
-        let offline_members =
-            record.members.iter().filter(|member| !context.links.is_peer_online(member.node));
-        self.offline_sources = offline_members.map(|member| member.replica).collect();
+        let is_faulty = |member: &&Member| {
+            let link = context.links.get_key(member.node, record.id, LinkClass::Live);
+            !context.links.is_peer_online(member.node)
+                || context.links.is_peer_degraded(member.node, member.disk)
+                || context.links.has_failed(link)
+        };
+        self.faulty_sources = record.members.iter().filter(is_faulty).map(|member| member.replica).collect();
     }
 
     pub fn note_corrupt_block(&mut self, source: ReplicaId, block: u64, has_read_error: bool) {

@@ -581,3 +581,17 @@ fn read_waits_until_an_in_sync_member_with_a_hung_disk_votes_or_is_dropped() {
         assert!(cluster.responses.pop().map(|response| response.result) == Some(expected), "{is_dropped}");
     }
 }
+
+#[test]
+fn resync_from_an_older_release_does_not_wait_for_a_member_whose_disk_hangs() {
+    let mut cluster = Cluster::start();
+    cluster.has_old_sources = true;
+    cluster.set_role(2, Role::Stale);
+    cluster.store_blocks(0..8);
+    // Node 1 is asked first, because it is not the target.
+    cluster.stalled_index = Some(0);
+    cluster.set_role(2, Role::Syncing);
+    cluster.run_for(500 * MILLISECOND);
+    let copied_bytes = cluster.replicators[2].get_statistics().catch_up_bytes;
+    assert_eq!(copied_bytes, 8 * BLOCK_SIZE as u64, "the resync waits for a second source");
+}
