@@ -10,4 +10,4 @@
 
 **Cost.** An intact replica that was away for a change of target in an upgrade from 0.2.0, and returns on the older release, stays out of sync until its node is upgraded. A rollout keeps its order, so without a node for a delta it waits in an earlier wave. That blocker did not name the upgrade (`recheck17-rollout-waits-for-refused-old-node`, by a model that rechecked this fix), and now does. A target of an older release still accepts it.
 
-**Tests.** `member_of_an_older_release_that_precedes_the_lineage_catches_up_only_after_its_upgrade` failed before. The two `*_advises_the_upgrade_of_a_node_whose_replica_is_refused` cover the messages.
+**Tests.** `member_of_an_older_release_that_precedes_the_lineage_catches_up_only_after_its_upgrade` failed before. The two `*_advises_the_upgrade_of_a_node_whose_replica_is_refused` cover the messages. `rollout_takes_the_node_whose_replica_is_refused_first` is expected to fail: there was no time to let a later wave overtake a held one.

@@ -148,6 +148,20 @@ fn retirement_advises_the_upgrade_of_a_node_whose_replica_is_refused() {
     model.run_for(Duration::from_secs(90));
     model.drain(&[1], "upgrade", true);
     model.run_for(Duration::from_secs(5));
-    let blockers = format!("{:?}", model.check_ok_to_stop(&[1]));
+    let blockers = format!("{:?}", model.core.get_drain(&get_name(1)).unwrap().blockers);
     assert!(blockers.contains("upgrade node-2"), "{blockers}");
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the rollout waits in an earlier wave")]
+fn rollout_takes_the_node_whose_replica_is_refused_first() {
+    let mut model = create_previous_cluster(3);
+    model.create_volume(&[0, 1, 2]);
+    model.change_node(2, |node| node.has_refused_replicas = true);
+    model.run_for(Duration::from_secs(90));
+    model.start_rollout(1);
+    model.run_for(Duration::from_secs(60));
+    let ready_nodes = model.list_nodes_in_phase(voldrain_api::RolloutNodePhase::Ready);
+    assert_eq!(ready_nodes, [2], "the rollout waits in an earlier wave");
 }
