@@ -39,7 +39,7 @@ fn unresolved_start_stays_retired_until_its_release() {
         &[
             "--seed=1",
             "--duration=0s",
-            "--faults=hold-bytes",
+            "--faults=kill-controller",
             "--procedures=second-runner",
             "--move-bandwidth=64MiB",
         ],
@@ -54,7 +54,7 @@ fn store_restore_beside_old_nodes_loses_no_write() {
         &[
             "--seed=3",
             "--duration=0s",
-            "--faults=hold-bytes",
+            "--faults=kill-controller",
             "--procedures=store-restore",
             "--move-bandwidth=64MiB",
         ],
