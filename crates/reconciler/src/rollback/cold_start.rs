@@ -175,8 +175,9 @@ pub fn describe_cold_start_wait(cluster: &ClusterState, volume: &Volume) -> Opti
 }
 
 fn is_joining(cluster: &ClusterState, node: &Node) -> bool {
-    let may_connect = !node.is_offline() && cluster.now < node.liveness_since + cluster.config.election_grace;
+    let may_connect = cluster.now < node.liveness_since + cluster.config.election_grace;
     !node.has_reported()
+        && !node.is_offline()
         && !node.is_unable_to_save()
         && (may_connect || node.observed.connection.get_stream().is_some())
 }

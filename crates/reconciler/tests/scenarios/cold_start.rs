@@ -429,3 +429,19 @@ fn witnesses_reveal_a_rollback_to_before_an_attachment() {
     model.restart_on_store(backup, &[], &[7, 8, 9, 10, 11]);
     assert!(model.core.get_summary().store_rollback.is_some());
 }
+
+#[test]
+fn wait_names_an_offline_node_whose_stream_stays_open_without_a_report() {
+    let mut model = create_cluster(4);
+    let epoch = model.get_volume().epoch;
+    kill_nodes(&mut model, 0..4);
+    model.start_cold_controller(&[]);
+    // Its snapshot is delayed while the leader listens for the other nodes.
+    model.start_node(3);
+    model.run_for(Duration::from_millis(300));
+    let now = model.now;
+    model.change_node(3, |node| node.frozen_since = Some(now));
+    restart_nodes(&mut model, 0..3);
+    model.run_for(LONG_TIME);
+    model.assert_volume_waits(epoch, "node-3");
+}
