@@ -319,21 +319,7 @@ impl Store {
     fn check_tail(&mut self, id: ReplicaId, read_error: &mut Option<io::Error>) -> bool {
         let Context { devices, replicas, tree, .. } = &mut self.context;
         let Some(replica) = replicas.get_replica_mut(id) else { return true };
-        let mut first_damaged = None;
-        for entry in &mut replica.state.tail {
-            // The store must not wait for an entry that nothing can send. Its commit finds the unreadable blocks.
-            let read_error = if first_damaged.is_none() { &mut *read_error } else { &mut None };
-            let is_intact = match (replica.tail_sources.get(&entry.position.sequence), &mut entry.operation) {
-                (Some(DataSource::Bypassed(bypass)), Operation::Write { data, .. }) => {
-                    *data = read_runs(devices, bypass, read_error);
-                    matches!(DataSource::check_data(data, &bypass.checksums), DataSource::Logged)
-                }
-                (source, _) => source.is_none(),
-            };
-            if !is_intact {
-                first_damaged.get_or_insert(entry.position.sequence);
-            }
-        }
+        let first_damaged = load_tail(devices, replica, read_error);
         if let Some(sequence) = first_damaged {
             self.damage
                 .push(format!("the data of the uncommitted entry {sequence} of replica {id} is corrupt"));
@@ -391,6 +377,30 @@ impl Store {
             None => Err(io::Error::new(ErrorKind::StorageFull, "the disk has no space to recover the store")),
         }
     }
+}
+
+/// Reads the bypassed data of the tail of `replica`. Returns the first entry whose data is corrupt.
+pub(crate) fn load_tail(
+    devices: &Devices,
+    replica: &mut Replica,
+    read_error: &mut Option<io::Error>,
+) -> Option<SequenceNumber> {
+    let mut first_damaged = None;
+    for entry in &mut replica.state.tail {
+        // The store must not wait for an entry that nothing can send. Its commit finds the unreadable blocks.
+        let read_error = if first_damaged.is_none() { &mut *read_error } else { &mut None };
+        let is_intact = match (replica.tail_sources.get(&entry.position.sequence), &mut entry.operation) {
+            (Some(DataSource::Bypassed(bypass)), Operation::Write { data, .. }) => {
+                *data = read_runs(devices, bypass, read_error);
+                matches!(DataSource::check_data(data, &bypass.checksums), DataSource::Logged)
+            }
+            (source, _) => source.is_none(),
+        };
+        if !is_intact {
+            first_damaged.get_or_insert(entry.position.sequence);
+        }
+    }
+    first_damaged
 }
 
 /// Returns the blocks at the addresses of `bypass`. Those of a damaged container are zeros, and so

@@ -340,7 +340,20 @@ impl Replayer<'_> {
                 }
             }
         }
+        // The commit of a damaged tail follows its mark, and must find the corrupt blocks again for their repair.
+        let is_commit = matches!(action, Action::Apply(Record::Commit(_)));
+        if let Some(replica) =
+            context.replicas.get_replica_mut(id).filter(|replica| is_commit && replica.state.has_lost_records)
+        {
+            replica.state.first_damaged_entry = crate::open::load_tail(&context.devices, replica, &mut None);
+        }
         apply_logged_action(context, id, action, source);
+        // The start marks the tail that remains after the replay.
+        context
+            .replicas
+            .get_replica_mut(id)
+            .into_iter()
+            .for_each(|replica| replica.state.first_damaged_entry = None);
         Ok(())
     }
 }

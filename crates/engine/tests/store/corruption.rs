@@ -504,6 +504,24 @@ fn image_with_a_damaged_tail_lacks_its_position_after_repeated_starts() {
 }
 
 #[test]
+fn corrupt_block_of_a_committed_damaged_tail_is_still_lost_after_a_crash() {
+    let (disk, mut store) = create_store(1);
+    append_operation(&mut store, REPLICA, build_write(0, 64, 8));
+    store.run_requests();
+    drop(store);
+    let container = disk.open_root().read_file("container-0").unwrap();
+    let index = container.chunks(BLOCK_SIZE).position(|block| block == build_data(8, 1)).unwrap();
+    disk.corrupt_bit("container-0", (index * BLOCK_SIZE) as u64, 0);
+    let mut store = open_store(&disk);
+    store.submit_record(REPLICA, Record::Commit(SequenceNumber(1)));
+    commit_write(&mut store, REPLICA, 100, 9);
+    store.run_requests();
+    assert_eq!(store.find_lost_blocks(REPLICA, 0), Some(0..1));
+    let store = reopen_after_power_loss(&disk, store);
+    assert_eq!(store.find_lost_blocks(REPLICA, 0), Some(0..1), "the replay has forgotten the block");
+}
+
+#[test]
 fn frames_after_a_long_damaged_range_of_the_log_are_found() {
     let (disk, mut store) = create_store_with(1, StoreConfig::default());
     for index in 0..100 {
