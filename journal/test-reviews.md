@@ -260,7 +260,7 @@ These cases within others have none: a rollback to before the removal of most no
 
 ## Fifth review for 0.4.0
 
-A model that did not write the changes read those to existing tests from c834a78 to a2aadb2, and ran nothing.
+A model that did not write the changes read those to existing tests from c834a78 to 862c390, and ran nothing.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|
@@ -289,6 +289,8 @@ A model that did not write the changes read those to existing tests from c834a78
 | 8880ba8 | The rig's `lost_runner` and `rollback` | An upgrade makes the unresolved pod outdated, within a claim of 30 s instead of 2, and a second bad revision follows | Stricter |
 | 8880ba8 | The rig's `outdated_backup` | It changes the secret after the backup instead of deleting the host, and waits until no warning says "is refused" | Justified: the old steps missed the bug. **The new assertion is weaker in form:** nothing requires that the warning appeared first |
 | 3c0805f | `volume_that_is_created_during_the_wait_*` | Removed with its rule | Justified: it required what gave a lost volume's name to an empty one. Its replacement requires the refusal |
+| 803854c | The independent check beside older nodes | It detaches a volume to grow it, and only 0.2.0 may exit on a newer disk | The first is an easier workload, for a documented limit of upgrades. The second is stricter |
+| c554bcc | Its two new short runs | Their fault is `kill-controller` instead of `hold-bytes` | **A workload changed to avoid an open bug,** the false clone after delayed bytes. The runs date from 173c191, their procedures are unchanged, and the first run still draws from all faults |
 
 The other changes move a test's steps into a function, or add tests.
 
@@ -305,4 +307,5 @@ The other changes move a test's steps into a function, or add tests.
 | [A hole in the log](bug-log-hole-drops-later-entries.md) | Plausible: keeping the entries without a commit needs a stored list, and those of a lost creation need the volume in each record. **Neither was attempted.** The loss needs `--accept-data-loss` |
 | [The size under a waiver](bug-size-lease-from-old-heartbeats.md) | Holds for the nodes, whose fix changes the protocol. **A fix in the leader exists and was not tried:** keep a growth pending while a member is offline, which the README advises by hand. It would delay growths beside a dead node |
 
-Each `should_panic` test has a known issue, and each known issue has an expected failure.
+Each `should_panic` test has a known issue, and each known issue has an expected failure. These cases within others have none: the false clone after delayed bytes,
+the former size after a stopped clock, and a misplaced block in a resync from an older release.
