@@ -148,13 +148,17 @@ pub fn describe_missing_witnesses(cluster: &ClusterState, volume: &Volume) -> St
 /// Refuses a new volume or attachment after a power loss, while a lost history may have used its name or namespace
 /// identifier on the absent nodes.
 pub fn check_names_unused(cluster: &ClusterState) -> Result<(), ApiError> {
-    let is_refused = cluster
-        .record
-        .history
-        .cold_start
-        .as_ref()
-        .is_some_and(|cold_start| cold_start.may_hide_quorum(true) && cold_start.has_restarted_members());
-    if !is_refused || iter_silent_nodes(cluster).next().is_none() {
+    let Some(cold_start) = &cluster.record.history.cold_start else { return Ok(()) };
+    let is_counted =
+        |node: &Node| node.has_reported() && !cold_start.pending_nodes.contains_key(&node.record.id);
+    let may_have_lost_power = cold_start.has_restarted_members()
+        || cold_start.has_restarted_witness
+        || !cold_start.unreliable_witnesses.is_empty()
+        || !cluster.nodes.values().any(is_counted);
+    if !may_have_lost_power
+        || !cold_start.may_hide_quorum(true)
+        || iter_silent_nodes(cluster).next().is_none()
+    {
         return Ok(());
     }
     let message = format!(

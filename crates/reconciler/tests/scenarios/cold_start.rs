@@ -445,3 +445,33 @@ fn wait_names_an_offline_node_whose_stream_stays_open_without_a_report() {
     model.run_for(LONG_TIME);
     model.assert_volume_waits(epoch, "node-3");
 }
+
+#[test]
+fn no_volume_is_attached_after_a_cold_start_until_the_nodes_are_known_to_have_kept_running() {
+    for (running_nodes, restarted_nodes) in [(0..0, 0..0), (0..0, 3..6), (0..2, 0..0)] {
+        let mut model = create_cluster(6);
+        model.run_for(Duration::from_secs(1));
+        kill_nodes(&mut model, running_nodes.end..6);
+        model.start_cold_controller(&[]);
+        restart_nodes(&mut model, restarted_nodes);
+        model.run_for(Duration::from_secs(10));
+        let hosts = vec![get_host_nqn(1)];
+        let spec = api::VolumeSpec { hosts, shared: Some(true), ..build_spec("volume", &[]) };
+        let error_kind = model.apply(vec![spec]).err().map(|error| error.kind);
+        assert_eq!(error_kind, running_nodes.is_empty().then_some(ErrorKind::Unavailable));
+    }
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "an empty volume takes the name of one that the store lacks")]
+fn name_is_not_reused_after_a_rollback_to_a_store_without_volumes() {
+    let mut model = Model::new(6, 6);
+    let backup = model.store.clone();
+    kill_nodes(&mut model, 0..3);
+    model.run_for(Duration::from_secs(40));
+    model.create_volume(&[3, 4, 5]);
+    model.restart_on_store(backup, &[], &[0, 1, 2]);
+    let result = model.apply(vec![build_spec("volume", &[])]);
+    assert!(result.is_err(), "an empty volume takes the name of one that the store lacks");
+}
