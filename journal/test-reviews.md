@@ -260,7 +260,7 @@ These cases within others have none: a rollback to before the removal of most no
 
 ## Fifth review for 0.4.0
 
-A model that did not write the changes read those to existing tests from c834a78 to 862c390, and ran nothing.
+A model that did not write the changes read those to existing tests from c834a78 to 1f5b448, and ran nothing.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|
@@ -298,7 +298,7 @@ The other changes move a test's steps into a function, or add tests.
 |---|---|
 | [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. Holds for the rebuilt copy's vote, after a real attempt: a test shows what it broke, and the fix changes a format. For the salvage, **no fix was attempted** |
 | [A rolled-back store](bug-cold-start.md) | The attempts are real, and the histories cannot be told apart. But the second rule fixed every case, so **a fix exists, and was declined for its cost in availability:** one dead node would hold every volume after a power loss. f74bd3a then applied it to the middle of the upgrade, where that cost is temporary |
-| [A new volume after a rollback](bug-new-volume-replaces-lost-one.md) | Holds at the cold start. **A fix exists and was not built:** each creation could wait for the quorum, and none would end while most nodes are down |
+| [A new volume after a rollback](bug-new-volume-replaces-lost-one.md) | Holds at the cold start. **A fix exists and was not built:** each creation could wait for the quorum, and none would end while most nodes are down. For a store without volumes, **none was attempted** |
 | [Clones](bug-clones-meet-without-a-leader.md) | Holds. The lost refusal reduces to clones on different nodes, for which no fix exists |
 | [Images](bug-disk-images.md) | Holds, after a second real attempt, which shortened the window from 5 s to 0.7 s. Only a witness for each write would close it |
 | [Forged records](bug-forged-restore-records.md) | Holds: the attempt failed, and an expected failure shows why. Signatures change a format |
