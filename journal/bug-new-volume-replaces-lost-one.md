@@ -19,3 +19,6 @@ would let any dead node block all new volumes. Making each creation wait for the
 A store without volumes begins no cold start, so it refuses nothing. No fix of that was tried, for lack of time.
 
 **Test.** `no_volume_is_created_or_attached_while_the_absent_nodes_may_hide_a_quorum`, and `witnesses_reveal_a_rollback_to_before_a_creation` and `…_an_attachment`. `name_of_a_volume_that_was_created_without_a_quorum_…` and `name_is_not_reused_after_a_rollback_to_a_store_without_volumes` are expected to fail.
+
+**A further cost.** The refusal outlasts `recover volume`, since a namespace identifier may still be taken, and `status` then does not mention it
+(`recheck18-recovered-volume-cannot-be-attached`, found by a model that tested the fix). The error names the remedy.

@@ -8,7 +8,8 @@
 
 **Fix.** It replaces none while the newest revision's rollout is paused, failed or aborted, or waits for a pod's restart. A rollback is a newer revision, without such a rollout.
 A second bad revision has no rollout either (`recheck15-second-upgrade-replaces-rebooted-pod`, found by a model that tested the fix), so the same holds for a pod that is
-pending in any unfinished rollout.
+pending in any unfinished rollout. That kept a pod which had got the bad revision meanwhile from its rollback
+(`recheck18-rollback-keeps-bad-pod-of-pending-node`, found by a model that tested the fix), so it excludes a pod in back-off.
 Judging by the pod's status was rejected: a pod that is unschedulable or lacks a mount never reaches `CrashLoopBackOff`.
 
 **Cost.** After an abort, an outdated pod that cannot start stays until you delete it or upgrade again.

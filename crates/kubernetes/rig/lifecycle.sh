@@ -206,7 +206,7 @@ call_driver_with() {
 }
 
 check_rollback() {
-    local revision
+    local label revision
     revision=$(helm status voldrain --namespace voldrain -o json | jq .version)
     upgrade_chart --set 'storage.configuration=unknown_key = 1'
     wait_until check_json 'any(.items[].status.containerStatuses[]?; .name == "node" and .restartCount > 0)' \
@@ -220,7 +220,17 @@ check_rollback() {
     kubectl delete pod "$(select_component operator)" >/dev/null
     wait_until is_operator_ready_on system
     reboot_with_outdated_pod "$(run_voldrain get nodes -o json | jq -r 'map(select(.online)) | last | .name')" rollout
+
+    log_step "a pending node gets a bad pod while the rollout is paused"
+    wait_until check_json 'map(select(.online)) | length == 3' run_voldrain get nodes
+    label=$(run_voldrain rollout status -o json | jq -r '.[] | select(.state == "running") | .label')
+    run_voldrain rollout pause --label "$label" >/dev/null
+    kubectl delete pod "$(find_pod storage "$(run_voldrain get nodes -o json | jq -r 'map(select(.online)) | last | .name')")" >/dev/null
+    wait_until check_json '[.items[].status.containerStatuses[]? | select(.name == "node" and .state.waiting.reason == "CrashLoopBackOff")] | length == 2' \
+        kubectl get pods "$(select_component storage)"
     helm rollback voldrain "$revision" --namespace voldrain >/dev/null
+    wait_until check_json 'all(.online)' run_voldrain get nodes
+    run_voldrain rollout resume --label "$label" >/dev/null
     wait_until_upgraded
 }
 

@@ -73,6 +73,17 @@ pub fn is_node_running(pod: &Pod) -> bool {
     })
 }
 
+/// Whether a container of `pod` has failed to start, by `CrashLoopBackOff` or `ImagePullBackOff`.
+fn is_backing_off(pod: &Pod) -> bool {
+    let lists =
+        pod.status.iter().flat_map(|status| [&status.init_container_statuses, &status.container_statuses]);
+    let mut reasons = lists
+        .flatten()
+        .flatten()
+        .filter_map(|status| status.state.as_ref()?.waiting.as_ref()?.reason.as_ref());
+    reasons.any(|reason| reason.ends_with("BackOff"))
+}
+
 /// The storage pods that are not being deleted.
 struct StoragePods {
     /// Starts the label of each rollout of the newest revision.
@@ -169,7 +180,7 @@ async fn check_revision_advances(operator: &Operator, revision_prefix: &str, pod
     let mut rollouts = operator.voldrain.list_rollouts().await?;
     rollouts.retain(|rollout| {
         rollout.label.starts_with(revision_prefix)
-            || is_unfinished_upgrade(rollout) && rollout.nodes.iter().any(is_pending)
+            || !is_backing_off(pod) && is_unfinished_upgrade(rollout) && rollout.nodes.iter().any(is_pending)
     });
     for rollout in rollouts {
         let is_restarting = rollout.nodes.iter().any(|node| {

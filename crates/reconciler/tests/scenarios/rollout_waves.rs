@@ -67,6 +67,32 @@ fn unavoidable_copy_is_made_before_its_wave_is_drained() {
     assert_eq!((counters.replica_move_count, counters.rebuild_count), (1, 0));
 }
 
+/// Each such volume needs a copy before the wave, so a stream of them holds it. See the known issues in README.md.
+#[test]
+#[should_panic(expected = "a new volume lies wholly inside the next wave")]
+fn new_volumes_avoid_a_wave_that_waits_for_copies() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1]);
+    model.create_volumes(Vec::from_iter((0..8).map(|index| build_spec(&format!("other-{index}"), &[2, 3]))));
+    model.is_copying_stalled = true;
+    let request = api::RolloutRequest { nodes: get_names(&[0, 1]), ..build_request(2, Default::default()) };
+    model.execute(Command::StartRollout(request)).unwrap();
+    assert_eq!(model.expect_hold(HoldReason::Copying).volumes.len(), 1);
+    model
+        .apply(vec![api::VolumeSpec {
+            replicas: Some(2),
+            replica_nodes: Default::default(),
+            ..build_spec("new", &[])
+        }])
+        .unwrap();
+    model.run_for(Duration::from_secs(5));
+    assert_eq!(
+        model.expect_hold(HoldReason::Copying).volumes.len(),
+        1,
+        "a new volume lies wholly inside the next wave"
+    );
+}
+
 #[test]
 fn copy_for_the_next_wave_overlaps_the_current_one() {
     let mut model = Model::new(4, 4);
