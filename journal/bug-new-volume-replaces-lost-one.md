@@ -22,3 +22,4 @@ A store without volumes begins no cold start, so it refuses nothing. No fix of t
 
 **A further cost.** The refusal outlasts `recover volume`, since a namespace identifier may still be taken, and `status` then does not mention it
 (`recheck18-recovered-volume-cannot-be-attached`, found by a model that tested the fix). The error names the remedy.
+There was no time for the warning, and `status_warns_while_new_volumes_are_refused_after_a_salvage` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** The message and the manual say that such a replica may be unproven too. It stays listed, because it ends the wait if it left later.
 
+**Open.** The advice itself stays, so the script still fails. Two attempts to reach that state in the simulator restored the volume instead, so it has no expected failure.
+
 **Test.** `restore_from_a_forked_replica_waits_until_a_retired_replica_is_compared_with_it` in the simulator.

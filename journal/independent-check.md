@@ -211,7 +211,7 @@ On each build all 40 interface scenarios passed. Rolling upgrades from 0.3.0 pas
 **Open: a host counts as its own clone.** A further run on 2a832840, which the table omits, found it once (`--seed 3009 --faults hold-bytes --procedures swapped-disks
 --duration 6m --move-bandwidth 64MiB --upgrade-from` 0.3.0, after the last node's upgrade). The bytes of the host with the timeouts of Linux to one node were held for 2.0 s. The host abandoned that
 association and reconnected after 1 s, and was refused as a clone. By the code and the timestamps, the released bytes answered the node's 1 s probe of the old association, whose close the check sends 0.5 s later. Its paths were new, so all but one were evicted, and a rollout's drain waited for minutes.
-`status` named `delete conflict`. There was no time for a fix or a test.
+`status` named `delete conflict`. There was no time for a fix. `delayed_bytes_of_an_abandoned_association_are_no_conflict` is expected to fail.
 
 ## Results up to release 0.2.0
 

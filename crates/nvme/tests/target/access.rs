@@ -324,6 +324,24 @@ fn delayed_connect_whose_close_is_delayed_further_is_no_conflict() {
     check_abandoned_connect(Duration::from_millis(500));
 }
 
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the host counts as its own clone")]
+fn delayed_bytes_of_an_abandoned_association_are_no_conflict() {
+    let mut fixture = Fixture::new();
+    let Queues { admin, io } = fixture.connect_host();
+    fixture.send_event_request(admin);
+    let successor = fixture.open_queue(HOST_NQN, SUBSYSTEM_NQN, 0);
+    fixture.receive_notice(admin);
+    // The host sent this command before it abandoned the association.
+    fixture.send_event_request(admin);
+    fixture.advance_time(Duration::from_millis(500));
+    [io, admin].into_iter().for_each(|key| fixture.target.handle_connection_closed(fixture.now, key));
+    fixture.advance_time(REPLACEMENT_PROBE_TIMEOUT);
+    assert!(fixture.get_host_status().conflicting_addresses.is_empty(), "the host counts as its own clone");
+    assert_eq!(fixture.receive_completion(successor).status, Status::SUCCESS);
+}
+
 fn check_abandoned_connect(close_delay: Duration) {
     let mut fixture = Fixture::new();
     let Queues { admin, io } = fixture.connect_host();

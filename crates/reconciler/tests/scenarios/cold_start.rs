@@ -410,6 +410,19 @@ fn salvaged_volume_stays_exempt_from_the_wait_after_a_restart_of_the_controller(
     assert!(!has_warning(&model, REMEDY), "the salvaged volume waits again");
 }
 
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the status omits the refusal of new volumes")]
+fn status_warns_while_new_volumes_are_refused_after_a_salvage() {
+    let mut model = create_cluster(4);
+    model.restart_on_store(model.store.clone(), &[], &[0, 1, 2]);
+    model.recover_volume(0, &[3]).unwrap();
+    model.wait_until("the volume serves", |model| model.get_volume().ready);
+    let error = model.apply(vec![build_spec("new", &[])]).unwrap_err();
+    assert!(error.message.contains(REMEDY), "{error}");
+    assert!(has_warning(&model, REMEDY), "the status omits the refusal of new volumes");
+}
+
 #[test]
 fn witnesses_reveal_a_rollback_to_before_a_creation() {
     let error = roll_back_creation(12, false).apply(vec![build_spec("new", &[])]).unwrap_err();
