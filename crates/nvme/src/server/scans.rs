@@ -35,6 +35,9 @@ pub(super) struct Scans {
     pub grown_namespaces: BTreeSet<u32>,
     additions: BTreeMap<u32, Addition>,
     growth_rescan_times: Vec<Timestamp>,
+    /// Linux can leave a new path disabled if it scans another path of that namespace at the same time, and no command
+    /// shows that. Only a further scan enables the path, so one follows the latest addition.
+    addition_rescan_at: Option<Timestamp>,
     /// `HostStatus::unidentified_volumes` lists volumes that have been identified since.
     is_status_outdated: bool,
 }
@@ -42,6 +45,7 @@ pub(super) struct Scans {
 impl Scans {
     pub fn has_pending_work(&self) -> bool {
         self.is_status_outdated
+            || self.addition_rescan_at.is_some()
             || !(self.withheld_namespaces.is_empty()
                 && self.additions.is_empty()
                 && self.growth_rescan_times.is_empty())
@@ -118,6 +122,7 @@ impl NvmeServer {
             addition.rescan_at = now + now.saturating_sub(addition.started_at).max(MIN_RESCAN_DELAY);
             if std::mem::replace(&mut addition.is_identified, true) {
                 association.scans.additions.remove(&nsid);
+                association.scans.addition_rescan_at = Some(now + MIN_RESCAN_DELAY);
             }
         }
         if association.scans.grown_namespaces.remove(&nsid) {
@@ -187,6 +192,7 @@ impl NvmeServer {
         let Some(association) = self.associations.get_mut(&key) else { return };
         let (Some(host), scans) = (association.get_host(), &mut association.scans) else { return };
         let mut is_rescan_due = scans.growth_rescan_times.extract_if(.., |time| *time <= now).count() > 0;
+        is_rescan_due |= scans.addition_rescan_at.take_if(|time| *time <= now).is_some();
         for addition in scans.additions.values_mut().filter(|addition| addition.rescan_at <= now) {
             (addition.rescan_at, is_rescan_due) = (Timestamp::MAX, true);
         }

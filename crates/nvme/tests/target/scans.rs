@@ -51,7 +51,19 @@ fn notice_is_repeated_until_linux_has_added_the_namespace() {
     // The node whose path kept the former NSID has returned.
     fixture.apply_update(assign_record(create_record(VOLUME, HOST, NSID)));
     let times = fixture.list_scan_times(admin, 40, |fixture| fixture.scan_namespace(admin, NSID, true));
-    assert_eq!(times, [1]);
+    assert_eq!(times, [1, 2], "expected the scan that adds the namespace, and one that enables its path");
+}
+
+#[test]
+fn linux_scans_once_more_after_it_has_added_namespaces() {
+    let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+    fixture.apply_update(assign_record(create_record(VolumeId(11), HOST, NSID + 1)));
+    fixture.fetch_log(admin, log_id::CHANGED_NAMESPACES);
+    let scan_namespaces =
+        |fixture: &mut Fixture| (NSID..=NSID + 1).for_each(|nsid| fixture.scan_namespace(admin, nsid, true));
+    scan_namespaces(&mut fixture);
+    fixture.send_event_request(admin);
+    assert_eq!(fixture.list_scan_times(admin, 40, scan_namespaces), [1]);
 }
 
 #[test]
