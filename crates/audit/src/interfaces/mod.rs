@@ -115,6 +115,9 @@ async fn run_scenario(Scenario { name, check }: Scenario) -> Result<()> {
     let result = timeout(SCENARIO_TIMEOUT, check(&mut cluster)).await.context("the scenario timed out");
     if let Err(error) = result.flatten() {
         report::add_violation("interface", format!("{name}: {error:#}"));
+    }
+    // The history checker reports a wrong read without ending the scenario.
+    if report::has_violations() {
         let destination = Path::new(LOG_DIRECTORY).join(name);
         fs::create_dir(&destination)?;
         let mut copy =
