@@ -1,7 +1,10 @@
 //! Writes that a recovery has given up never return, and reachable ones are never given up.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use serde_json::json;
+use tokio::time::sleep;
 
 use super::hosts::{LOOPBACK, start_multipath_host};
 use super::local_cluster::{HOST_NQN, LocalCluster, list_field, wait_until};
@@ -9,6 +12,8 @@ use crate::api::{get_items, list_replica_nodes};
 use crate::volume::{Device, Volume, WriteKind};
 
 const VOLUME_PATH: &str = "/v1/volumes/db";
+/// Above the 2 s after a target's report of an unreachable node in which a closed stream of that node drops its replica.
+const UNREACHABLE_REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// Shell functions that act on the named daemons.
 const FUNCTIONS: &str = r#"
     kill_daemons() { voldrain cluster kill --dir cluster "$@"; }
@@ -101,6 +106,8 @@ pub async fn check_recovery_beside_old_disks(cluster: &mut LocalCluster) -> Resu
         start_daemons node-0 node-1 node-2
         voldrain wait --timeout 90s";
     run_script(cluster, copy_disks).await?;
+    // node-2 must still be required after the next kill, or `--accept-data-loss` gives up its writes.
+    sleep(UNREACHABLE_REPORT_LIFETIME).await;
     device.write_all_blocks().await;
     let restore_disks = "kill_daemons node-0 node-1 node-2; restore_disks node-0 node-1
         start_daemons node-0 node-1 node-2
