@@ -14,12 +14,28 @@ The refusal first began only once a restarted member had reported, which `rechec
 
 **Cost.** One save on each node for each such commit. On 12 nodes on tmpfs, in three alternating runs of a dev build on a loaded machine, 1,000 volumes took 0.20 to 0.26 s instead of 0.18 to 0.23, and 200 single attachments 3.7 to 4.0 s instead of 3.2 to 3.7. It is unmeasured on real disks and at 300 nodes.
 
-**Open.** A volume that was created while most nodes were down leaves no trace on them. That store and those reports are the same as after a power loss with three dead nodes, so refusing
-would let any dead node block all new volumes. Making each creation wait for the quorum would close it, at the cost of all creations during a large outage, and was not built.
-A store without volumes begins no cold start, so it refuses nothing. No fix of that was tried, for lack of time.
+**Without a quorum.** A volume that was created while most nodes were down left no trace on them. That store and those reports are the same as after a power loss with three dead nodes, so
+only the creation can be stopped. Now no volume is created or attached while no quorum of witnesses is running, outside a recovery. A silent failure takes a moment to notice, so a
+volume's record is also initialized only once a quorum has saved it, and no write is acknowledged before. The cost is `recover store --assume-current` for any creation or attachment in a large outage, which deltas need already.
 
-**Test.** `no_volume_is_created_or_attached_while_the_absent_nodes_may_hide_a_quorum`, and `witnesses_reveal_a_rollback_to_before_a_creation` and `…_an_attachment`. `name_of_a_volume_that_was_created_without_a_quorum_…` and `name_is_not_reused_after_a_rollback_to_a_store_without_volumes` are expected to fail.
+**A store without volumes** began no cold start. Now it does if it has nodes, and keeps it only while the refusal applies. Its witnesses change without a quorum, so they now keep the nodes that are lost, retired or evacuated.
+A first start has no nodes in its store, and is not held. An empty cluster of up to four nodes that restarts as a whole waits for all of them, like one with volumes.
 
-**A further cost.** The refusal outlasts `recover volume`, since a namespace identifier may still be taken, and `status` then does not mention it
-(`recheck18-recovered-volume-cannot-be-attached`, found by a model that tested the fix). The error names the remedy.
-There was no time for the warning, and `status_warns_while_new_volumes_are_refused_after_a_salvage` is expected to fail.
+**The status** omitted the refusal once `recover volume` had released the last waiting volume (`recheck18-recovered-volume-cannot-be-attached`, found by a model that tested the fix). It now warns of both refusals.
+The refusal stays, since a namespace identifier may still be taken.
+
+**Open.**
+
+- If only the controller has restarted, and a quorum kept running but was cut off during the whole lost history, nothing is refused. That takes exactly half of the nodes, or two of three. The reports are those of a
+  controller's restart beside a dead node of three, or beside a wave of two of four, so a refusal would stop all attachments there.
+- An attachment in the moment before the leader notices a silent loss of the quorum is published at once. Holding it back needs a pending state in the record, which is a change of format.
+- A store without volumes knows nothing of nodes that joined later. Requiring a quorum of its earlier nodes would hold a first start whose first node has failed. This case has no test.
+
+**Tests.** Each case has its own:
+
+- `no_volume_is_created_or_attached_while_the_absent_nodes_may_hide_a_quorum`, and `witnesses_reveal_a_rollback_to_before_a_creation` and `…_an_attachment`.
+- `no_volume_is_created_or_attached_until_a_quorum_can_save_that` and `volume_that_is_created_as_most_nodes_fail_…`. They replace an expected failure whose creation is now refused.
+- `name_is_not_reused_after_a_rollback_to_a_store_without_volumes` and `first_volume_needs_a_quorum_that_includes_the_lost_nodes`.
+- `status_warns_while_new_volumes_are_refused_after_a_salvage`.
+
+`first_volume_is_created_after_a_restart_…` covers the ordinary starts. `name_is_not_reused_after_a_rollback_beside_half_…` and `namespace_that_was_attached_as_most_nodes_failed_…` are expected to fail.

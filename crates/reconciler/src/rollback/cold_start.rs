@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use voldrain_api::{ApiError, ErrorKind};
 use voldrain_types::{Epoch, NodeId, Role, VolumeId};
 
+use super::witnesses::describe_unwitnessed_names;
 use crate::certificates::describe_expired_nodes;
 use crate::state::{ClusterState, Node, Volume, get_quorum_size};
 use crate::{ColdStart, FleetMeasurements};
@@ -80,7 +81,8 @@ pub fn advance_cold_start(cluster: &mut ClusterState, measurements: &FleetMeasur
     let mut pending_nodes = next.pending_nodes.keys().map(|id| &cluster.nodes[id]);
     let may_wait = pending_nodes.clone().any(may_reveal_rollback)
         && (pending_nodes.any(|node| has_active_member(cluster, node))
-            || next.has_restarted_members() && next.may_hide_quorum(true));
+            || next.has_restarted_members() && next.may_hide_quorum(true)
+            || cluster.volumes.is_empty() && may_hide_names(cluster, &next));
     if !may_wait {
         end_cold_start(cluster);
     } else if next != *previous {
@@ -145,28 +147,34 @@ pub fn describe_missing_witnesses(cluster: &ClusterState, volume: &Volume) -> St
     )
 }
 
-/// Refuses a new volume or attachment after a power loss, while a lost history may have used its name or namespace
-/// identifier on the absent nodes.
-pub fn check_names_unused(cluster: &ClusterState) -> Result<(), ApiError> {
-    let Some(cold_start) = &cluster.record.history.cold_start else { return Ok(()) };
+/// Whether the cluster may have lost power, and the absent nodes may be the only ones that have saved a new name.
+fn may_hide_names(cluster: &ClusterState, cold_start: &ColdStart) -> bool {
     let is_counted =
         |node: &Node| node.has_reported() && !cold_start.pending_nodes.contains_key(&node.record.id);
     let may_have_lost_power = cold_start.has_restarted_members()
         || cold_start.has_restarted_witness
         || !cold_start.unreliable_witnesses.is_empty()
         || !cluster.nodes.values().any(is_counted);
-    if !may_have_lost_power
-        || !cold_start.may_hide_quorum(true)
-        || iter_silent_nodes(cluster).next().is_none()
-    {
-        return Ok(());
-    }
-    let message = format!(
-        "no volume is created or attached, because the control plane has restarted, and if its store was rolled back, \
-         later volumes may be on {}; start each, or run `voldrain recover store --assume-current` if the store was not rolled back",
-        cluster.abbreviate_node_names(iter_silent_nodes(cluster))
-    );
-    Err(ApiError::new(ErrorKind::Unavailable, message))
+    may_have_lost_power && cold_start.may_hide_quorum(true)
+}
+
+fn describe_hidden_names(cluster: &ClusterState) -> Option<String> {
+    let is_refused = may_hide_names(cluster, cluster.record.history.cold_start.as_ref()?)
+        && iter_silent_nodes(cluster).next().is_some();
+    is_refused.then(|| {
+        format!(
+            "no volume is created or attached, because the control plane has restarted, and if its store was rolled back, \
+             later volumes may be on {}; start each, or run `voldrain recover store --assume-current` if the store was not rolled back",
+            cluster.abbreviate_node_names(iter_silent_nodes(cluster))
+        )
+    })
+}
+
+/// Refuses a new volume or attachment while a lost history may have used its name or namespace identifier on the absent
+/// nodes, or while too few nodes are running to reveal a later rollback of it.
+pub fn check_names_unused(cluster: &ClusterState) -> Result<(), ApiError> {
+    let cause = describe_hidden_names(cluster).or_else(|| describe_unwitnessed_names(cluster));
+    cause.map_or(Ok(()), |message| Err(ApiError::new(ErrorKind::Unavailable, message)))
 }
 
 /// Returns why the leader leaves the volume as it is, once no further node is about to report.
@@ -187,6 +195,13 @@ fn is_joining(cluster: &ClusterState, node: &Node) -> bool {
 }
 
 pub fn describe_cold_start(cluster: &ClusterState) -> Option<String> {
+    describe_waiting_volumes(cluster).or_else(|| {
+        describe_hidden_names(cluster)
+            .filter(|_| !cluster.nodes.values().any(|node| is_joining(cluster, node)))
+    })
+}
+
+fn describe_waiting_volumes(cluster: &ClusterState) -> Option<String> {
     let ids = iter_listed_nodes(cluster.record.history.cold_start.as_ref()?);
     let mut volumes =
         ids.filter_map(|id| cluster.nodes.get(&id)).flat_map(|node| cluster.iter_node_volumes(node));

@@ -108,9 +108,10 @@ impl RollbackRecovery {
         } else if !cluster.volumes.is_empty() {
             let earliest_end = cluster.now + cluster.config.remaining_reconnection_delay;
             recovery.phase = Phase::Listening(ConnectionWait::default(), earliest_end);
-            if cluster.config.is_cold_start {
-                begin_cold_start(cluster);
-            }
+        }
+        // A store without volumes may have been rolled back to before the first.
+        if cluster.config.is_cold_start && !is_restored && !cluster.nodes.is_empty() {
+            begin_cold_start(cluster);
         }
         defer_retirements(cluster, recovery.is_listening());
         recovery

@@ -2,6 +2,7 @@
 //!
 //! A member is promoted, and `min_copies` is lowered, only after a quorum of the *witnesses* has saved a revision whose
 //! record shows that intent. An earlier store either has the intent too, or lacks a revision that the quorum has saved.
+//! A new volume serves only after that too, and none is created or attached while no quorum is running.
 //! Failovers and drops need no quorum. The end of a salvage waits for one, unless too few witnesses are running.
 //!
 //! The witnesses are the nodes that are expected to run. They change by joint consensus, so the first of these changes
@@ -14,7 +15,7 @@ use voldrain_types::{Feature, NodeId};
 use crate::Witnesses;
 use crate::state::{ClusterState, Liveness, Node, Volume, get_quorum_size};
 
-const QUORUM_RULE: &str = "a replica becomes required, and min_copies is lowered, only once half of the nodes have saved that change";
+const QUORUM_RULE: &str = "a new volume serves, a replica becomes required, and min_copies is lowered, only once half of the nodes have saved that change";
 const OVERRIDE_REMEDY: &str = "run `voldrain recover store --assume-current` to count only the running nodes, if the store was not rolled back";
 
 fn can_save_revision(node: &Node) -> bool {
@@ -27,10 +28,12 @@ const MIN_WITNESS_COUNT: usize = 4;
 /// A node that is merely offline stays among the `current` witnesses, so that a power loss does not shrink the quorum.
 fn choose_witnesses(cluster: &ClusterState, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let is_running = |node: &Node| node.has_reported() && can_save_revision(node);
+    // Without volumes the list changes without a quorum, so an absent node must not leave it.
     let is_expected = |node: &&Node| {
-        node.record.iter_retire_labels().next().is_none()
-            && !node.record.is_evacuating
-            && node.liveness != Liveness::Lost
+        cluster.volumes.is_empty()
+            || node.record.iter_retire_labels().next().is_none()
+                && !node.record.is_evacuating
+                && node.liveness != Liveness::Lost
     };
     let candidates = cluster.nodes.values().filter(|node| {
         node.has_feature(Feature::SavedRevisions)
@@ -145,6 +148,13 @@ pub fn describe_quorum_wait(cluster: &ClusterState, volume: &Volume) -> Option<S
     is_waiting.then(|| describe_missing_witnesses(cluster))?
 }
 
+/// Returns why a new name or namespace identifier would leave no evidence on a quorum. A recovery has its own guards.
+pub fn describe_unwitnessed_names(cluster: &ClusterState) -> Option<String> {
+    let cause =
+        describe_missing_witnesses(cluster).filter(|_| !cluster.record.history.has_unheard_nodes())?;
+    Some(format!("no volume is created or attached: {cause}"))
+}
+
 pub fn describe_missing_quorum(cluster: &ClusterState) -> Option<String> {
     let subject = match cluster.witness_progress.waiting_volumes.iter().find_map(|id| cluster.volumes.get(id))
     {
@@ -152,7 +162,7 @@ pub fn describe_missing_quorum(cluster: &ClusterState) -> Option<String> {
         None if has_abandoned_quorum(cluster) && !cluster.record.history.has_unheard_nodes() => {
             "the next failure of a node can stall its volumes".to_owned()
         }
-        None => return None,
+        None => return describe_unwitnessed_names(cluster),
     };
     Some(format!("{subject}: {}", describe_missing_witnesses(cluster)?))
 }

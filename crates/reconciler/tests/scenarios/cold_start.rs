@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use voldrain_api::{self as api, ErrorKind, NodeState, Role};
-use voldrain_reconciler::{Command, FleetMeasurements, Reconciler, StreamId};
+use voldrain_reconciler::{Command, Config, FleetMeasurements, Reconciler, StreamId};
 use voldrain_types::ReplicaCondition;
 
 use crate::model::{Model, ModelNode, build_disk};
@@ -376,9 +376,7 @@ fn roll_back_creation(node_count: usize, are_others_down: bool) -> Model {
 #[test]
 fn no_volume_is_created_or_attached_while_the_absent_nodes_may_hide_a_quorum() {
     let mut model = roll_back_creation(6, true);
-    let attachment =
-        api::VolumeSpec { hosts: vec![get_host_nqn(1)], shared: Some(true), ..build_spec("volume", &[]) };
-    for spec in [api::VolumeSpec { hosts: Vec::new(), ..build_spec("new", &[]) }, attachment] {
+    for spec in [api::VolumeSpec { hosts: Vec::new(), ..build_spec("new", &[]) }, build_second_attachment()] {
         let error = model.apply(vec![spec]).unwrap_err();
         assert!(error.kind == ErrorKind::Unavailable && error.message.contains(REMEDY), "{error}");
     }
@@ -389,11 +387,100 @@ fn no_volume_is_created_or_attached_while_the_absent_nodes_may_hide_a_quorum() {
     model.apply(vec![build_spec("next", &[])]).unwrap();
 }
 
+/// Returns 12 nodes, of which only the first `running_count` respond. The leader has not noticed that yet.
+fn create_cluster_without_quorum(running_count: usize) -> Model {
+    let mut model = create_cluster(12);
+    model.run_for(Duration::from_secs(1));
+    model.freeze_nodes(running_count..12);
+    model
+}
+
+fn build_second_attachment() -> api::VolumeSpec {
+    api::VolumeSpec { hosts: vec![get_host_nqn(1)], shared: Some(true), ..build_spec("volume", &[]) }
+}
+
+/// The absent nodes would vouch for a store from before that.
+#[test]
+fn no_volume_is_created_or_attached_until_a_quorum_can_save_that() {
+    for has_further_node in [true, false] {
+        let mut model = create_cluster_without_quorum(5);
+        model.run_for(Duration::from_secs(40));
+        let specs = [build_spec("new", &[]), build_second_attachment()];
+        for spec in specs.clone() {
+            let error = model.apply(vec![spec]).expect_err("a name or namespace is taken without a quorum");
+            assert!(error.kind == ErrorKind::Unavailable && error.message.contains(REMEDY), "{error}");
+        }
+        assert!(has_warning(&model, "no volume is created or attached"));
+        model.apply(vec![build_spec("volume", &[])]).unwrap();
+        if has_further_node {
+            model.nodes[5].frozen_since = None;
+            restart_nodes(&mut model, [5]);
+        } else {
+            model.assume_store_current();
+        }
+        model.create_volumes(specs.into());
+        assert!(!has_warning(&model, REMEDY));
+    }
+}
+
+#[test]
+fn volume_that_is_created_as_most_nodes_fail_serves_only_once_a_quorum_has_saved_it() {
+    for has_further_node in [true, false] {
+        let mut model = create_cluster_without_quorum(5);
+        model.apply(vec![build_spec("new", &[2, 3, 4])]).unwrap();
+        model.restart_controller();
+        model.run_for(LONG_TIME);
+        let volume = model.core.get_volume("new").unwrap();
+        assert!(!volume.ready, "a rollback would lose the volume's writes unnoticed");
+        assert!(volume.message.as_ref().unwrap().contains(REMEDY), "{:?}", volume.message);
+        if has_further_node {
+            model.nodes[5].frozen_since = None;
+        } else {
+            model.assume_store_current();
+        }
+        model.wait_until_healthy();
+    }
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "a namespace identifier that the store lacks is used again")]
+fn namespace_that_was_attached_as_most_nodes_failed_is_not_reused_after_a_rollback() {
+    let mut model = create_cluster_without_quorum(4);
+    let backup = model.store.clone();
+    let inventories = Vec::from_iter(model.nodes.iter().map(|node| node.inventory.clone()));
+    if model.apply(vec![build_second_attachment()]).is_ok() {
+        // A frozen node of the model still receives updates.
+        for (index, inventory) in inventories.into_iter().enumerate().skip(4) {
+            model.nodes[index].frozen_since = None;
+            model.roll_back_inventory(index, inventory);
+        }
+        model.restart_on_store(backup, &[], &Vec::from_iter(4..12));
+        let result =
+            model.apply(vec![api::VolumeSpec { hosts: vec![get_host_nqn(1)], ..build_spec("new", &[]) }]);
+        assert!(result.is_err(), "a namespace identifier that the store lacks is used again");
+    }
+}
+
 /// See the known issues in README.md.
 #[test]
 #[should_panic(expected = "an empty volume takes the name of one that the store lacks")]
-fn name_of_a_volume_that_was_created_without_a_quorum_is_not_reused_after_a_rollback() {
-    let result = roll_back_creation(12, true).apply(vec![build_spec("new", &[])]);
+fn name_is_not_reused_after_a_rollback_beside_half_of_the_nodes_that_were_cut_off() {
+    let mut model = create_cluster(6);
+    model.run_for(Duration::from_secs(1));
+    let backup = model.store.clone();
+    for index in 0..3 {
+        model.nodes[index].is_cut_off = true;
+        model.close_stream(index);
+    }
+    model.apply(vec![build_spec("new", &[3, 4, 5])]).unwrap();
+    model.wait_until("the new volume serves", |model| model.core.get_volume("new").unwrap().ready);
+    kill_nodes(&mut model, 3..6);
+    (0..3).for_each(|index| model.nodes[index].is_cut_off = false);
+    model.store = backup;
+    model.start_cold_controller(&[]);
+    model.run_for(LONG_TIME);
+    let result = model.apply(vec![build_spec("new", &[])]);
     assert!(result.is_err(), "an empty volume takes the name of one that the store lacks");
 }
 
@@ -407,12 +494,10 @@ fn salvaged_volume_stays_exempt_from_the_wait_after_a_restart_of_the_controller(
     model.wait_until("the volume serves", |model| model.get_volume().ready);
     model.start_cold_controller(&[]);
     model.run_for(LONG_TIME);
-    assert!(!has_warning(&model, REMEDY), "the salvaged volume waits again");
+    assert!(!has_warning(&model, "do not fail over"), "the salvaged volume waits again");
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the status omits the refusal of new volumes")]
 fn status_warns_while_new_volumes_are_refused_after_a_salvage() {
     let mut model = create_cluster(4);
     model.restart_on_store(model.store.clone(), &[], &[0, 1, 2]);
@@ -421,6 +506,8 @@ fn status_warns_while_new_volumes_are_refused_after_a_salvage() {
     let error = model.apply(vec![build_spec("new", &[])]).unwrap_err();
     assert!(error.message.contains(REMEDY), "{error}");
     assert!(has_warning(&model, REMEDY), "the status omits the refusal of new volumes");
+    model.assume_store_current();
+    assert!(!has_warning(&model, REMEDY));
 }
 
 #[test]
@@ -461,7 +548,7 @@ fn wait_names_an_offline_node_whose_stream_stays_open_without_a_report() {
 
 #[test]
 fn no_volume_is_attached_after_a_cold_start_until_the_nodes_are_known_to_have_kept_running() {
-    for (running_nodes, restarted_nodes) in [(0..0, 0..0), (0..0, 3..6), (0..2, 0..0)] {
+    for (running_nodes, restarted_nodes) in [(0..0, 0..0), (0..0, 3..6), (0..3, 0..0)] {
         let mut model = create_cluster(6);
         model.run_for(Duration::from_secs(1));
         kill_nodes(&mut model, running_nodes.end..6);
@@ -475,9 +562,7 @@ fn no_volume_is_attached_after_a_cold_start_until_the_nodes_are_known_to_have_ke
     }
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "an empty volume takes the name of one that the store lacks")]
 fn name_is_not_reused_after_a_rollback_to_a_store_without_volumes() {
     let mut model = Model::new(6, 6);
     let backup = model.store.clone();
@@ -487,4 +572,33 @@ fn name_is_not_reused_after_a_rollback_to_a_store_without_volumes() {
     model.restart_on_store(backup, &[], &[0, 1, 2]);
     let result = model.apply(vec![build_spec("volume", &[])]);
     assert!(result.is_err(), "an empty volume takes the name of one that the store lacks");
+    assert!(has_warning(&model, REMEDY));
+    restart_nodes(&mut model, 3..6);
+    wait_for_recovery(&mut model);
+    assert!(model.get_volume().ready);
+}
+
+#[test]
+fn first_volume_needs_a_quorum_that_includes_the_lost_nodes() {
+    let mut model = Model::with_config(12, 12, Config { rebuild_after: LONG_TIME / 2, ..Default::default() });
+    kill_nodes(&mut model, 4..12);
+    model.run_for(LONG_TIME);
+    model.apply(vec![build_spec("volume", &[])]).expect_err("a name is taken without a quorum");
+    model.assume_store_current();
+    model.create_volume(&[]);
+}
+
+#[test]
+fn first_volume_is_created_after_a_restart_of_the_controller_or_of_most_nodes() {
+    for (node_count, running_count, has_lost_power) in
+        [(3, 3, true), (6, 5, true), (4, 3, false), (6, 3, false)]
+    {
+        let mut model = Model::new(node_count, node_count);
+        kill_nodes(&mut model, if has_lost_power { 0 } else { running_count }..node_count);
+        model.start_cold_controller(&[]);
+        (0..running_count).filter(|_| has_lost_power).for_each(|index| model.start_node(index));
+        model.run_for(Duration::from_secs(1));
+        model.create_volume(&[0, 1, 2]);
+        assert!(!has_warning(&model, REMEDY));
+    }
 }

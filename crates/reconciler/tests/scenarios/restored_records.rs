@@ -480,6 +480,7 @@ fn late_node_reveals_a_rollback_after_any_number_of_elections() {
         let backup = model.store.clone();
         kill_nodes(&mut model, 0..3);
         model.run_for(SETTLE_TIME);
+        model.assume_store_current();
         create_volume_known_only_to(&mut model, 3);
         model.kill_node(3);
         model.store = backup;

@@ -15,7 +15,7 @@ use crate::saved_records::kill_nodes;
 use crate::store_rollback::has_warning;
 
 impl Model {
-    fn assume_store_current(&mut self) {
+    pub fn assume_store_current(&mut self) {
         let request = api::RecoverStoreRequest { assume_current: true, ..Default::default() };
         self.execute(Command::RecoverStore(request)).unwrap();
     }
@@ -25,7 +25,7 @@ impl Model {
         self.execute(Command::SetVolume { volume: self.get_volume().name, request }).unwrap();
     }
 
-    fn freeze_nodes(&mut self, indexes: std::ops::Range<usize>) {
+    pub fn freeze_nodes(&mut self, indexes: std::ops::Range<usize>) {
         let now = self.now;
         indexes.for_each(|index| self.change_node(index, |node| node.frozen_since = Some(now)));
     }
