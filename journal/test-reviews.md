@@ -307,5 +307,5 @@ The other changes move a test's steps into a function, or add tests.
 | [A hole in the log](bug-log-hole-drops-later-entries.md) | Plausible: keeping the entries without a commit needs a stored list, and those of a lost creation need the volume in each record. **Neither was attempted.** The loss needs `--accept-data-loss` |
 | [The size under a waiver](bug-size-lease-from-old-heartbeats.md) | Holds for the nodes, whose fix changes the protocol. **A fix in the leader exists and was not tried:** keep a growth pending while a member is offline, which the README advises by hand. It would delay growths beside a dead node |
 
-Each `should_panic` test has a known issue, and each known issue but the advice to `uncordon` has an expected failure. These cases within others have none:
+Each `should_panic` test has a known issue, and each known issue has an expected failure. These cases within others have none:
 the former size after a stopped clock, and a misplaced block in a resync from an older release.

@@ -21,4 +21,5 @@ mod script;
 mod silent_nodes;
 mod silent_paths;
 mod store_rollback;
+mod unproven_advice;
 mod wrong_disks;
