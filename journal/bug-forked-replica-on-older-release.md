@@ -8,6 +8,8 @@
 
 **Rejected.** Letting the target compare after the skip: a change of target would forget the need, or the result, and no record has a field for it. Comparing before the skip: a restarted member of an older release serves no checksums.
 
-**Cost.** An intact replica that was away for a change of target in an upgrade from 0.2.0, and returns on the older release, stays out of sync until its node is upgraded. A rollout keeps its order, so without a node for a delta it waits in an earlier wave. That blocker did not name the upgrade (`recheck17-rollout-waits-for-refused-old-node`, by a model that rechecked this fix), and now does. A target of an older release still accepts it.
+**Cost.** An intact replica that was away for a change of target in an upgrade from 0.2.0, and returns on the older release, stays out of sync until its node is upgraded. A target of an older release still accepts it.
 
-**Tests.** `member_of_an_older_release_that_precedes_the_lineage_catches_up_only_after_its_upgrade` failed before. The two `*_advises_the_upgrade_of_a_node_whose_replica_is_refused` cover the messages. `rollout_takes_the_node_whose_replica_is_refused_first` is expected to fail: there was no time to let a later wave overtake a held one.
+**A regression.** Without a node for a delta, a rollout waited in an earlier wave, and its blocker did not name the upgrade (`recheck17-rollout-waits-for-refused-old-node`, by a model that rechecked this fix). The blocker now names it, and a pending node whose refused replica causes that hold goes first, alone, if it passes every check of a wave. It takes the held wave's number, so that wave keeps its turn, also under the next leader.
+
+**Tests.** `member_of_an_older_release_that_precedes_the_lineage_catches_up_only_after_its_upgrade` failed before. The two `*_advises_the_upgrade_of_a_node_whose_replica_is_refused` cover the messages. `rollout_takes_the_node_whose_replica_is_refused_first` failed before.

@@ -6,6 +6,7 @@
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use voldrain_api::RolloutState;
 use voldrain_types::{DiskKey, Member, MemberKind, NodeId, ReplicaId, Role, VolumeId};
 
 use crate::lost_members::is_member_lost;
@@ -212,6 +213,27 @@ pub fn find_best_node(
         }
     }
     best.map(|((penalty, ..), location)| (location, penalty))
+}
+
+/// Returns the `location` for the last replica of a new volume, or another if the volume would lie wholly inside a
+/// rollout's next wave, which would then wait for a copy of it. The other location has no higher penalty.
+pub fn avoid_next_waves(
+    cluster: &ClusterState,
+    placement: &Placement,
+    reservations: &Reservations,
+    location: Location,
+) -> Location {
+    let find_alternative = || {
+        let running = cluster.iter_active_rollouts().filter(|rollout| rollout.state == RolloutState::Running);
+        let wave = running.map(|rollout| rollout.list_next_wave_nodes()).find(|wave| {
+            wave.contains(&location.node) && placement.peer_nodes.iter().all(|node| wave.contains(node))
+        })?;
+        let (_, max_penalty) = find_best_node(cluster, placement, reservations, [location.node].into_iter())?;
+        let others = cluster.index.node_ids.iter().copied().filter(|node| !wave.contains(node));
+        find_best_node(cluster, placement, reservations, others)
+            .filter(|(_, penalty)| *penalty <= max_penalty)
+    };
+    find_alternative().map_or(location, |(alternative, _)| alternative)
 }
 
 /// Returns the constraints on a new member of `volume` beside `members`.

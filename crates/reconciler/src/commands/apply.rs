@@ -19,7 +19,7 @@ use super::writers::{check_writers, list_attached_nqns, set_shared};
 use super::{Accepted, PendingReply, Reply};
 use crate::RecordKey;
 use crate::disks::views::list_disk_statuses;
-use crate::placement::{Location, Placement, Reservations, choose_node};
+use crate::placement::{Location, Placement, Reservations, avoid_next_waves, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
 use crate::rollback::cold_start::check_names_unused;
 use crate::state::{
@@ -284,6 +284,10 @@ fn plan_creation(
                 ByteSize(spec.size.0),
                 nodes.len()
             ));
+        };
+        let location = match nodes.len() + 1 == usize::from(replica_count) {
+            true => avoid_next_waves(cluster, &placement, &claims.nodes, location),
+            false => location,
         };
         reserve_capacity(cluster, location, spec.size.0, claims)?;
         nodes.push(location.node);

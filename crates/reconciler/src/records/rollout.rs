@@ -111,6 +111,11 @@ impl RolloutEntry {
         matches!(self.step, RolloutStep::Draining | RolloutStep::Ready | RolloutStep::Failed { .. })
     }
 
+    /// Of the `current_wave`, a released node keeps its turn. One that was passed over has a message.
+    pub(crate) fn has_turn_after(&self, current_wave: u32) -> bool {
+        (self.wave, self.message.is_none()) > (current_wave, false)
+    }
+
     /// Whether the next wave waits for it.
     pub(crate) fn is_in_progress(&self) -> bool {
         !(self.step == RolloutStep::Pending || self.is_finished() || self.is_deferred)
@@ -162,6 +167,13 @@ impl RolloutRecord {
     /// Returns the first wave from `first_wave` on that has a pending node.
     pub(crate) fn find_pending_wave(&self, first_wave: u32) -> Option<u32> {
         self.iter_pending_entries().map(|entry| entry.wave).filter(|wave| *wave >= first_wave).min()
+    }
+
+    /// Returns the nodes of the next planned wave, without those that were passed over.
+    pub(crate) fn list_next_wave_nodes(&self) -> Vec<NodeId> {
+        let planned = self.iter_pending_entries().filter(|entry| entry.has_turn_after(self.wave));
+        let wave = planned.clone().map(|entry| entry.wave).min();
+        planned.filter(|entry| Some(entry.wave) == wave).map(|entry| entry.node).collect()
     }
 
     pub(crate) fn get_last_wave(&self) -> u32 {

@@ -17,7 +17,7 @@ use super::timers::NodeCondition;
 use super::waves::{WaveRules, choose_waves};
 use super::window::check_window;
 use super::{ACTOR, Pass};
-use crate::drain::blockers::BlockerCause;
+use crate::drain::blockers::{BlockerCause, iter_refused_nodes};
 use crate::drain::dry_run::forecast_drain;
 use crate::state::{ClusterState, Node};
 use crate::{RolloutEntry, RolloutRecord, RolloutStep};
@@ -116,14 +116,23 @@ impl<'a> Availability<'a> {
         )
     }
 
+    /// Returns an available pending node whose upgrade spares a volume of `hold` the delta that no node can take.
+    fn find_refused_node(&self, rollout: &RolloutRecord, hold: &Hold) -> Option<NodeId> {
+        let volumes = (hold.volumes.iter())
+            .filter(|(_, cause)| matches!(cause, VolumeCause::Blocker(BlockerCause::NoDeltaNode)))
+            .filter_map(|(id, _)| self.cluster.volumes.get(id));
+        volumes.flat_map(|volume| iter_refused_nodes(self.cluster, volume)).find(|&id| {
+            rollout.iter_pending_entries().any(|entry| entry.node == id)
+                && self.describe_wait_reason(rollout, id).is_none()
+        })
+    }
+
     /// Returns the number and the nodes of the next wave, unless no pending node is available.
     fn select_wave(&self, rollout: &RolloutRecord) -> Option<(u32, Vec<NodeId>)> {
         let available = rollout
             .iter_pending_entries()
             .filter(|entry| self.describe_wait_reason(rollout, entry.node).is_none());
-        // Of the current wave, a released node keeps its turn. One that was passed over has a message.
-        let is_planned =
-            |entry: &&RolloutEntry| (entry.wave, entry.message.is_none()) > (rollout.wave, false);
+        let is_planned = |entry: &&RolloutEntry| entry.has_turn_after(rollout.wave);
         let planned_wave = available.clone().filter(is_planned).map(|entry| entry.wave).min();
         let nodes = available.filter(|entry| planned_wave.is_none_or(|wave| wave == entry.wave));
         let nodes = Vec::from_iter(nodes.map(|entry| entry.node));
@@ -257,6 +266,16 @@ impl Pass<'_> {
                 format!("{}the rollout waits for its last nodes: {names}", cause.unwrap_or_default());
             return Err(Hold::new(HoldReason::NodesUnavailable, message).with_nodes(nodes));
         };
+        let Err(hold) = self.check_wave(rollout, &nodes) else { return Ok((wave, nodes)) };
+        // It takes the number of the held wave, whose nodes therefore keep their turn.
+        match availability.find_refused_node(rollout, &hold) {
+            Some(id) if self.check_wave(rollout, &[id]).is_ok() => Ok((wave, vec![id])),
+            _ => Err(hold),
+        }
+    }
+
+    fn check_wave(&mut self, rollout: &RolloutRecord, nodes: &[NodeId]) -> Result<(), Hold> {
+        let cluster = self.cluster;
         if !rollout.settings.health_gate_disabled {
             // Until then the measurements also cover the catch-up, which would be logged as a hold in most waves.
             let settle_time = rollout.settings.get_settle_time();
@@ -265,7 +284,7 @@ impl Pass<'_> {
                 return Err(Hold::new(HoldReason::Settling, message));
             }
             self.get_gate()
-                .find_hold(rollout, &nodes, self.progress.excessive_pauses.as_ref())
+                .find_hold(rollout, nodes, self.progress.excessive_pauses.as_ref())
                 .map_or(Ok(()), Err)?;
         }
         // The wave would release such a node at once.
@@ -274,14 +293,14 @@ impl Pass<'_> {
             let volumes = std::iter::once((volume.get_record().id, VolumeCause::Health));
             return Err(Hold::new(HoldReason::Blocked, message.into()).with_volumes(volumes));
         }
-        let copying = self.copy_enclosed_volumes(rollout, &nodes);
+        let copying = self.copy_enclosed_volumes(rollout, nodes);
         if !copying.is_empty() {
             let message = format!("{} volumes lie wholly inside it, and are being copied", copying.len());
             let cause = VolumeCause::Measured("a replica is being moved out of the wave".into());
             return Err(Hold::new(HoldReason::Copying, message)
                 .with_volumes(copying.into_iter().map(|id| (id, cause.clone()))));
         }
-        check_wave_can_retire(cluster, &nodes).map(|()| (wave, nodes))
+        check_wave_can_retire(cluster, nodes)
     }
 
     pub(super) fn record_hold(&mut self, rollout: &RolloutRecord, hold: Option<Hold>) {

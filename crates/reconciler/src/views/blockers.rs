@@ -2,14 +2,14 @@
 
 use bytesize::ByteSize;
 use voldrain_api::{Blocker, VolumeHealth};
-use voldrain_types::{Feature, Member, Role, TargetPhase};
+use voldrain_types::{Member, Role, TargetPhase};
 
 use super::placement::{describe_pending_growth, describe_replica_change};
 use super::remedies::{
     describe_last_resort, describe_remedies, describe_unconfirmed_volume, describe_unproven_replicas,
     is_absent, list_lossless_remedies,
 };
-use crate::drain::blockers::{BlockerCause, iter_blocker_causes};
+use crate::drain::blockers::{BlockerCause, iter_blocker_causes, iter_refused_nodes};
 use crate::redundancy::is_retirement_final;
 use crate::rollback::cold_start::describe_cold_start_wait;
 use crate::rollback::describe_unheard_nodes;
@@ -151,19 +151,9 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
     Some(description + &describe_needed_upgrades(cluster, volume).unwrap_or_default())
 }
 
-/// Returns the remedy for the members that the target refuses although their storage works, as a suffix.
+/// Returns the remedy for `iter_refused_nodes`, as a suffix.
 fn describe_needed_upgrades(cluster: &ClusterState, volume: &Volume) -> Option<String> {
-    let members = volume.get_record().members.iter().filter(|member| {
-        let (node, failures) =
-            (&cluster.nodes[&member.node], volume.observed.get_member_failures(member.node));
-        !member.role.is_required()
-            && node.is_reachable()
-            && !node.has_feature(Feature::HistoryComparison)
-            && failures.is_refused
-            && failures.count_failures(cluster.now) > 0
-            && !volume.has_storage_failed(member)
-    });
-    let names = cluster.join_node_names(members.map(|member| member.node));
+    let names = cluster.join_node_names(iter_refused_nodes(cluster, volume));
     (!names.is_empty()).then(|| {
         format!(
             "; upgrade {names}, whose release cannot check its replica for writes that the volume has lost"

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use uuid::Uuid;
+use voldrain_api::{HoldReason, RolloutAction};
 use voldrain_reconciler::{Record, RecordKey};
 use voldrain_types::{DiskClaim, DiskId, DiskKey, FoundDisk};
 
@@ -152,9 +153,7 @@ fn retirement_advises_the_upgrade_of_a_node_whose_replica_is_refused() {
     assert!(blockers.contains("upgrade node-2"), "{blockers}");
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the rollout waits in an earlier wave")]
 fn rollout_takes_the_node_whose_replica_is_refused_first() {
     let mut model = create_previous_cluster(3);
     model.create_volume(&[0, 1, 2]);
@@ -164,4 +163,27 @@ fn rollout_takes_the_node_whose_replica_is_refused_first() {
     model.run_for(Duration::from_secs(60));
     let ready_nodes = model.list_nodes_in_phase(voldrain_api::RolloutNodePhase::Ready);
     assert_eq!(ready_nodes, [2], "the rollout waits in an earlier wave");
+    model.restart_controller();
+    (model.nodes[2].feature_level, model.nodes[2].has_refused_replicas) = (None, false);
+    assert_eq!(model.finish_rollout(), [[2], [1], [0]]);
+}
+
+#[test]
+fn replica_that_is_refused_in_mid_rollout_holds_the_gate_until_that_is_accepted() {
+    let mut model = create_previous_cluster(3);
+    model.create_volume(&[0, 1, 2]);
+    model.start_rollout(1);
+    let first_node = model.wait_for_wave()[0];
+    let refused_node = if first_node == 2 { 0 } else { 2 };
+    model.stop_wave(&[first_node]);
+    model.update_rollout(RolloutAction::Pause).unwrap();
+    model.start_node(first_node);
+    model.wait_until_healthy();
+    model.change_node(refused_node, |node| node.has_refused_replicas = true);
+    model.run_for(Duration::from_secs(10));
+    model.update_rollout(RolloutAction::Resume).unwrap();
+    let hold = format!("{:?}", model.expect_hold(HoldReason::Redundancy));
+    assert!(hold.contains(&format!("upgrade node-{refused_node}")), "{hold}");
+    model.update_rollout(RolloutAction::Accept).unwrap();
+    assert_eq!(model.wait_for_wave(), [refused_node]);
 }

@@ -67,9 +67,8 @@ fn unavoidable_copy_is_made_before_its_wave_is_drained() {
     assert_eq!((counters.replica_move_count, counters.rebuild_count), (1, 0));
 }
 
-/// Each such volume needs a copy before the wave, so a stream of them holds it. See the known issues in README.md.
+/// Each such volume needs a copy before the wave, so a stream of them would hold it.
 #[test]
-#[should_panic(expected = "a new volume lies wholly inside the next wave")]
 fn new_volumes_avoid_a_wave_that_waits_for_copies() {
     let mut model = Model::new(4, 4);
     model.create_volume(&[0, 1]);
@@ -91,6 +90,8 @@ fn new_volumes_avoid_a_wave_that_waits_for_copies() {
         1,
         "a new volume lies wholly inside the next wave"
     );
+    model.cordon(&[2, 3], "full");
+    model.apply(vec![api::VolumeSpec { replicas: Some(2), ..build_spec("enclosed", &[]) }]).unwrap();
 }
 
 #[test]
