@@ -9,9 +9,12 @@
 **Fix.** It replaces none while the newest revision's rollout is paused, failed or aborted, or waits for a pod's restart. A rollback is a newer revision, without such a rollout.
 A second bad revision has no rollout either (`recheck15-second-upgrade-replaces-rebooted-pod`, found by a model that tested the fix), so the same holds for a pod that is
 pending in any unfinished rollout. That kept a pod which had got the bad revision meanwhile from its rollback
-(`recheck18-rollback-keeps-bad-pod-of-pending-node`, found by a model that tested the fix), so it excludes a pod in back-off.
-Judging by the pod's status was rejected: a pod that is unschedulable or lacks a mount never reaches `CrashLoopBackOff`.
+(`recheck18-rollback-keeps-bad-pod-of-pending-node`, found by a model that tested the fix), so it covers only a pod that was created before that rollout started.
+That compares the clocks of the API server and the controller, whose difference matters only for a pod from the same seconds.
+
+**What failed.** Excluding a pod in back-off instead. A working pod that crashes twice is in back-off too (`clients5-crashed-pod-gets-second-bad-revision`), and one that lacks a mount never is
+(`clients5-rollback-keeps-unmountable-pod-of-pending-node`). A model that tested the clients and connectors found both.
 
 **Cost.** After an abort, an outdated pod that cannot start stays until you delete it or upgrade again.
 
-**Test.** The rig's `rollback`.
+**Tests.** The rig's `rollback`, and `rollout_protects_only_the_pods_from_before_its_start_whatever_their_status`.

@@ -234,6 +234,35 @@ check_rollback() {
     wait_until_upgraded
 }
 
+check_refused_rollback() {
+    local label
+    # This directory exists and has no disk, so the daemon runs and the controller refuses it.
+    upgrade_chart --set storage.dataDirectory=/var/lib/voldrain
+    wait_until check_json 'any(.items[]; any(.spec.volumes[]; .hostPath.path == "/var/lib/voldrain")
+        and any(.status.containerStatuses[]?; .name == "node" and .state.running))' kubectl get pods "$(select_component storage)"
+    wait_until check_json 'any(.state == "failed")' run_voldrain rollout status
+    label=$(run_voldrain rollout status -o json | jq -r '.[] | select(.state == "failed") | .label')
+    helm rollback voldrain --namespace voldrain >/dev/null
+    wait_until check_json 'all(.online)' run_voldrain get nodes
+    run_voldrain rollout resume --label "$label" >/dev/null
+    wait_until_upgraded
+}
+
+# Needs VOLDRAIN_RIG_STORE=etcd.
+check_etcd_rollback() {
+    local has_missing_image='.spec.containers[0].image == "example.org/etcd:missing"'
+    upgrade_chart --set controller.etcd.image=example.org/etcd:missing
+    kubectl delete pod voldrain-etcd-0-0 >/dev/null
+    wait_until check_json "$has_missing_image" kubectl get pod voldrain-etcd-0-0
+    helm rollback voldrain --namespace voldrain >/dev/null
+    # A known issue, and so an expected failure: three passes of the operator do not replace the member.
+    sleep 30
+    check_json "$has_missing_image" kubectl get pod voldrain-etcd-0-0 >/dev/null ||
+        fail "a rollback now replaces an etcd member that cannot start; expect that, and remove the known issue"
+    kubectl delete pod voldrain-etcd-0-0 >/dev/null
+    wait_until check_json '.status.containerStatuses[0].ready' kubectl get pod voldrain-etcd-0-0
+}
+
 is_operator_ready_on() {
     check_json "any(.items[]; .spec.nodeName == \"$1\" and .status.containerStatuses[0].ready and (.metadata.deletionTimestamp | not))" \
         kubectl get pods "$(select_component operator)"
@@ -283,6 +312,12 @@ check_uninstallation() {
     expect_refusal "attached to $host_nqn" helm uninstall voldrain --namespace voldrain --timeout 300s
     run_voldrain detach outside --host $host_nqn >/dev/null
     helm uninstall voldrain --namespace voldrain --timeout 300s >/dev/null
+}
+
+# Helm deletes an outdated ConfigMap at once, and a pod that names it then survives no reboot.
+check_controller_configuration() {
+    check_json '.spec.volumes | any(.name == "configuration" and (.configMap | not))' kubectl get pod voldrain-controller-0 >/dev/null ||
+        fail "the controller's configuration does not outlast an upgrade that has not reached its pod"
 }
 
 # Needs no cluster.

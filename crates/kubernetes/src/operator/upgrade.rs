@@ -8,7 +8,9 @@ use k8s_openapi::api::apps::v1::ControllerRevision;
 use k8s_openapi::api::core::v1::Pod;
 use kube::api::{DeleteParams, ListParams, Preconditions};
 use kube::{Api, ResourceExt};
-use voldrain_api::{HoldReason, Rollout, RolloutAction, RolloutNode, RolloutNodePhase, RolloutState};
+use voldrain_api::{
+    HoldReason, NodeState, Rollout, RolloutAction, RolloutNode, RolloutNodePhase, RolloutState,
+};
 
 use super::guard::get_node_name;
 use super::{ClusterSettings, Operator, compute_short_hash, format_selector, repeat_pass};
@@ -73,17 +75,6 @@ pub fn is_node_running(pod: &Pod) -> bool {
     })
 }
 
-/// Whether a container of `pod` has failed to start, by `CrashLoopBackOff` or `ImagePullBackOff`.
-fn is_backing_off(pod: &Pod) -> bool {
-    let lists =
-        pod.status.iter().flat_map(|status| [&status.init_container_statuses, &status.container_statuses]);
-    let mut reasons = lists
-        .flatten()
-        .flatten()
-        .filter_map(|status| status.state.as_ref()?.waiting.as_ref()?.reason.as_ref());
-    reasons.any(|reason| reason.ends_with("BackOff"))
-}
-
 /// The storage pods that are not being deleted.
 struct StoragePods {
     /// Starts the label of each rollout of the newest revision.
@@ -91,6 +82,7 @@ struct StoragePods {
     /// Those of the newest revision whose nodes are online.
     current: Vec<Pod>,
     outdated_online: Vec<Pod>,
+    /// Those whose nodes are offline, and stopped or retired. Any other may only be cut off from the controller.
     outdated_offline: Vec<Pod>,
 }
 
@@ -131,12 +123,15 @@ async fn list_storage_pods(operator: &Operator) -> Result<StoragePods> {
     let hash = newest.labels().get(HASH_LABEL).context("the DaemonSet's revision has no hash")?;
     pods.retain(|pod| pod.metadata.deletion_timestamp.is_none());
     let nodes = operator.voldrain.list_nodes(&Default::default()).await?;
-    let is_online =
-        |pod: &Pod| nodes.iter().any(|node| Some(&*node.name) == get_node_name(pod) && node.online);
+    let find_node = |pod: &Pod| nodes.iter().find(|node| Some(&*node.name) == get_node_name(pod));
+    let is_online = |pod: &Pod| find_node(pod).is_some_and(|node| node.online);
     let (mut current, outdated): (Vec<_>, _) =
         pods.into_iter().partition(|pod| pod.labels().get(HASH_LABEL) == Some(hash));
     current.retain(|pod| is_online(pod));
-    let (outdated_online, outdated_offline) = outdated.into_iter().partition(is_online);
+    let (outdated_online, mut outdated_offline): (_, Vec<_>) = outdated.into_iter().partition(is_online);
+    outdated_offline.retain(|pod| {
+        !is_node_running(pod) || find_node(pod).is_some_and(|node| node.state == NodeState::Retired)
+    });
     // The numbers start again after a reinstallation, which keeps the rollouts in the control store.
     let uid_hash = compute_short_hash(&newest.uid().unwrap_or_default());
     let revision_prefix = format!("{LABEL_PREFIX}{}-{uid_hash:.6}", newest.revision);
@@ -171,17 +166,21 @@ async fn unblock_rollouts(operator: &Operator) -> Result<()> {
     Ok(())
 }
 
-/// Fails while the rollout of `revision_prefix`, or an unfinished one that has yet to restart `pod`, is stopped or
-/// waits for another pod. The newest revision may then be unable to start.
-async fn check_revision_advances(operator: &Operator, revision_prefix: &str, pod: &Pod) -> Result<()> {
+/// Whether `rollout` has yet to restart `pod`. A pod that was created after its start has a newer revision already.
+fn is_restart_pending(rollout: &Rollout, pod: &Pod) -> bool {
     let is_pending = |node: &RolloutNode| {
         node.phase == RolloutNodePhase::Pending && get_node_name(pod) == Some(&node.name)
     };
+    let is_older = (pod.creation_timestamp())
+        .is_none_or(|time| time.0.as_millisecond() < rollout.started_at_ms.cast_signed());
+    is_older && is_unfinished_upgrade(rollout) && rollout.nodes.iter().any(is_pending)
+}
+
+/// Fails while the rollout of `revision_prefix`, or an unfinished one that has yet to restart `pod`, is stopped or
+/// waits for another pod. The newest revision may then be unable to start.
+async fn check_revision_advances(operator: &Operator, revision_prefix: &str, pod: &Pod) -> Result<()> {
     let mut rollouts = operator.voldrain.list_rollouts().await?;
-    rollouts.retain(|rollout| {
-        rollout.label.starts_with(revision_prefix)
-            || !is_backing_off(pod) && is_unfinished_upgrade(rollout) && rollout.nodes.iter().any(is_pending)
-    });
+    rollouts.retain(|rollout| rollout.label.starts_with(revision_prefix) || is_restart_pending(rollout, pod));
     for rollout in rollouts {
         let is_restarting = rollout.nodes.iter().any(|node| {
             matches!(node.phase, RolloutNodePhase::Restarting | RolloutNodePhase::Unresolved)
@@ -199,12 +198,12 @@ async fn check_revision_advances(operator: &Operator, revision_prefix: &str, pod
     Ok(())
 }
 
-/// Such a pod serves nothing, and a rollback must replace a pod that cannot start. It may also be on a booting machine.
+/// Such a pod serves nothing, and a rollback must replace a pod that cannot start or is refused. It may also be on a booting machine.
 async fn replace_stopped_pods(operator: &Operator) -> Result<()> {
     let pods = list_storage_pods(operator).await?;
     operator.are_online_storage_pods_current.store(pods.outdated_online.is_empty(), Ordering::Relaxed);
     let mut result = Ok(());
-    for pod in pods.outdated_offline.iter().filter(|pod| !is_node_running(pod)) {
+    for pod in &pods.outdated_offline {
         check_controllers_upgraded(operator).await?;
         match check_revision_advances(operator, &pods.revision_prefix, pod).await {
             Ok(()) => delete_pod(&Api::default_namespaced(operator.kubernetes.clone()), pod).await?,
@@ -261,4 +260,31 @@ async fn run_rollout(operator: &Operator, label: &str, wave_size: u32, nodes: &[
     let status = command.kill_on_drop(true).status().await.context("cannot run voldrain")?;
     ensure!(status.success(), "the runner of rollout {label} ended with {status}");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn rollout_protects_only_the_pods_from_before_its_start_whatever_their_status() {
+        // It started at 00:01:00.
+        let rollout = from_value(json!({
+            "label": "helm-upgrade-2-a", "state": "paused", "wave_size": 1, "wave": 1, "blockers": [],
+            "started_at_ms": 60_000, "nodes": [{ "name": "node-1", "phase": "pending" }],
+        }));
+        let rollout = rollout.unwrap();
+        for reason in ["CrashLoopBackOff", "PodInitializing"] {
+            for (created_at, expected) in [("1970-01-01T00:00:59Z", true), ("1970-01-01T00:01:01Z", false)] {
+                let pod = from_value(json!({
+                    "metadata": { "creationTimestamp": created_at },
+                    "spec": { "nodeName": "node-1" },
+                    "status": { "containerStatuses": [{ "name": "node", "state": { "waiting": { "reason": reason } } }] },
+                }));
+                assert_eq!(is_restart_pending(&rollout, &pod.unwrap()), expected, "{reason}, {created_at}");
+            }
+        }
+    }
 }

@@ -19,11 +19,8 @@ etcd_key_file = "/etcd-tls/tls.key"
 
 {{- if not .Values.external.endpoints }}
 {{- $component := list . "controller" }}
-{{- $configuration := append $component (dict "controller.toml" (include "voldrain.controllerConfiguration" .)) }}
 {{- $hasEtcd := include "voldrain.hasEtcd" . }}
 {{ include "voldrain.serviceAccount" $component }}
----
-{{ include "voldrain.configuration" $configuration }}
 ---
 apiVersion: v1
 kind: Service
@@ -50,6 +47,9 @@ spec:
   template:
     metadata:
       labels: {{- include "voldrain.labels" $component | nindent 8 }}
+      annotations:
+        # Not a ConfigMap, so that a pod keeps its own version until the upgrade reaches it.
+        voldrain.io/configuration: {{ include "voldrain.controllerConfiguration" . | toJson }}
     spec:
       {{- include "voldrain.podBasics" (append $component .Values.hostNetwork) | nindent 6 }}
       automountServiceAccountToken: false
@@ -106,7 +106,10 @@ spec:
         # On the machine, so that a controller starts while the operator is down.
         - name: tls
           hostPath: {path: /var/lib/voldrain/controller-tls, type: DirectoryOrCreate}
-        - {name: configuration, configMap: {name: {{ include "voldrain.configurationName" $configuration }}}}
+        - name: configuration
+          downwardAPI:
+            items:
+              - {path: controller.toml, fieldRef: {fieldPath: "metadata.annotations['voldrain.io/configuration']"}}
         {{- include "voldrain.enrollmentVolume" . | nindent 8 }}
 {{- if $hasEtcd }}
 ---
