@@ -43,12 +43,15 @@ replica still returned the wrong block, because nothing tells it to compare. And
 The fix needs two changes of format, for which this release was closed: a third kind of checksum, in the log and the leaves, for a block that was copied without a second vote while a full member was absent, and a tagged field in
 `ScanResult` that reports it. Such a block would be compared by each read, and would not vote.
 
-A salvage takes each member's blocks in turn, and the last copy of a stamp wins, so it can spread a misplaced block too. Its members may have used one stamp for different writes, so a difference is no evidence there,
-and failing every such block would lose writes that it now keeps. No fix was built.
+A resync from an older release [is not compared either](bug-misplaced-block-certified-without-vote.md).
+
+**Salvage.** A salvage took each member's blocks in turn, and the last copy of a stamp won, so it spread a misplaced block. Its members may have used one stamp for different writes, so a difference alone is no evidence.
+A difference with the same stamp and the same CRC-32C is. A reply that may have weak checksums now waits until the other members have confirmed its blocks. A block that two others outvote is left out. Any other disputed block is
+installed as corrupt, with the next stamp, because that must replace the target's own copy. Leaving it out instead would spread a block that is misplaced on the target. A salvage reads such data, and all data of an older release, at least twice.
 
 **Cost.** The first `verify` rewrites the data of 0.2.0, at background priority. Until then a copy of it reads two sources, one range at a time,
 and every read takes two replicas. In one run of a debug build on tmpfs, with 16 reads of 4 KiB in flight, the median was 0.80 ms before `verify` and 0.48 ms after it. Three tagged fields in scans and log summaries.
 
 **Tests.** `replication/tests/replicators/misplaced_blocks.rs`, of which `single_replica_detects_a_block_that_is_misplaced_before_a_verification`,
-`salvage_does_not_replace_an_intact_block_by_a_misplaced_one` and `replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy` are expected to
-fail, and `misplaced_block_with_its_own_checksum_needs_a_comparison_if_release_0_2_0_wrote_the_original`. On the real programs, a misplaced block with another seed was returned by 0.3.0 and repaired by this release.
+`resync_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release` and `replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy` are expected to
+fail, and `misplaced_block_with_its_own_checksum_needs_a_comparison_if_release_0_2_0_wrote_the_original`. The three `salvage_*` tests failed before. On the real programs, a misplaced block with another seed was returned by 0.3.0 and repaired by this release.

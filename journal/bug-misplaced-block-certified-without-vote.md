@@ -22,7 +22,7 @@ every other full member has the block corrupt or has lost its disk. A read whose
 
 **What failed.** Recognizing a resync by its gap. A dispute raises its block's gap to just below the stamp, so the second attempt looked like a resync, and the real programs still copied the wrong block.
 Asking two sources in every resync then kept a volume unavailable beside a hung or cut-off member in an ordinary upgrade (`recheck17-old-source-waits-for-hung-voter`, by a model that rechecked this fix).
-The replica now remembers that it has started a rebuild, until it restarts. A resync from an older release therefore remains uncompared. `resync_from_an_older_release_does_not_wait_for_a_member_whose_disk_hangs` failed before.
+The replica now remembers that it has started a rebuild, until it restarts. A resync from an older release therefore remains uncompared, and `resync_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release` is expected to fail. `resync_from_an_older_release_does_not_wait_for_a_member_whose_disk_hangs` failed before.
 
 **Cost.** Reads of blocks of 0.2.0 wait, as writes do, while the disks of all other in-sync members hang. A read of a block on which another replica has just disagreed waits if that replica then leaves, until some member can vote. While a volume's other replicas run
 an older release, each read of a block with a residue is paced until its rewrite, and not only the first. A rebuild from an older release reads twice as much, one range at a time.

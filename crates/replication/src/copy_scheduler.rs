@@ -121,7 +121,9 @@ impl CopyScheduler {
             return self.requested_tags.retain(|(requested, _)| *requested != tag);
         };
         let is_urgent = volume.catch_up.is_repair(tag)
-            || reply.as_ref().is_none_or(|reply| reply.result.extents.is_empty());
+            || reply.as_ref().is_none_or(|reply| {
+                reply.result.extents.is_empty() && !volume.catch_up.is_salvage_vote_pending()
+            });
         let copy = ReceivedCopy { volume: volume.record.id, tag, reply, is_urgent };
         match is_urgent {
             true => self.received_copies.push_front(copy),

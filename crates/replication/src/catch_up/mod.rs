@@ -10,6 +10,7 @@
 
 mod awaited;
 mod salvage;
+mod salvage_votes;
 mod sources;
 mod stride;
 mod task;
@@ -196,6 +197,11 @@ impl CatchUp {
         let is_serial = self.stride.is_none() && self.repairs.is_empty();
         let is_exclusive = |copy: &PendingCopy| is_serial || !matches!(copy.task, Task::FillGap { .. });
         self.get_salvage_tag().is_some() || self.copies.iter().any(is_exclusive)
+    }
+
+    /// Whether the next reply can cause the install of an earlier reply's data.
+    pub fn is_salvage_vote_pending(&self) -> bool {
+        self.salvage.as_ref().is_some_and(|salvage| salvage.is_vote_pending())
     }
 
     fn get_salvage_tag(&self) -> Option<u64> {
@@ -387,14 +393,16 @@ impl CatchUp {
             && salvage.pending_tag.take_if(|pending| *pending == tag).is_some()
         {
             let Some(reply) = reply.filter(|reply| {
-                !salvage.awaits_own_page(record, replica.id, &reply.result)
-                    && !salvage.needs_retry(context.now, &reply.result, &self.last_copies)
+                salvage.is_vote_pending()
+                    || (!salvage.awaits_own_page(record, replica.id, &reply.result)
+                        && !salvage.needs_retry(context.now, &reply.result, &self.last_copies))
             }) else {
                 self.delay_retry(context.now);
                 return None;
             };
             self.backoff.reset();
-            return Some(salvage.install_result(context, replica, reply.result, &self.last_copies));
+            let result = salvage.compare_result(record, replica.id, reply.result)?;
+            return Some(salvage.install_result(context, replica, result, &self.last_copies));
         }
         let copy = self.copies.remove(self.copies.iter().position(|copy| copy.tag == tag)?);
         let sources = &mut self.sources[get_history_index(copy.task)];

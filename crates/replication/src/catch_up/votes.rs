@@ -13,7 +13,7 @@ pub(super) struct Votes {
     results: Vec<(ReplicaId, ScanResult)>,
 }
 
-fn iter_data_blocks(extent: &Extent) -> impl Iterator<Item = (u64, &[u8])> {
+pub(super) fn iter_data_blocks(extent: &Extent) -> impl Iterator<Item = (u64, &[u8])> {
     let data = match &extent.content {
         ExtentContent::Data(data) => &data[..],
         _ => &[],
@@ -22,7 +22,7 @@ fn iter_data_blocks(extent: &Extent) -> impl Iterator<Item = (u64, &[u8])> {
 }
 
 /// Returns the data that `result` has for the write `stamp` of `block`.
-fn find_write(result: &ScanResult, block: u64, stamp: SequenceNumber) -> Option<&[u8]> {
+pub(super) fn find_write(result: &ScanResult, block: u64, stamp: SequenceNumber) -> Option<&[u8]> {
     let extent = result.find_extent(block).filter(|extent| extent.stamp == stamp)?;
     iter_data_blocks(extent).nth((block - extent.blocks.start) as usize).map(|(_, data)| data)
 }
@@ -32,7 +32,7 @@ fn is_corrupt(result: &ScanResult, block: u64) -> bool {
 }
 
 /// Ends `result` before `end`.
-fn truncate_result(result: &mut ScanResult, end: u64) {
+pub(super) fn truncate_result(result: &mut ScanResult, end: u64) {
     result.next_block = end;
     result.extents.retain(|extent| extent.blocks.start < end);
     if let Some(last) = result.extents.last_mut() {

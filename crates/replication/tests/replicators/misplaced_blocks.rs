@@ -21,8 +21,17 @@ fn build_seeded_block(pattern: u64) -> Bytes {
 
 /// Returns a cluster whose first `replica_count` nodes have the blocks of `build_block` as 0.2.0 wrote them.
 fn start_upgraded_cluster(replica_count: u8, build_block: fn(u64) -> Bytes) -> Cluster {
+    start_upgraded_cluster_with_stale_members(replica_count, u32::MAX, build_block)
+}
+
+/// The nodes from `first_stale_node` on have missed the write of those blocks.
+fn start_upgraded_cluster_with_stale_members(
+    replica_count: u8,
+    first_stale_node: u32,
+    build_block: fn(u64) -> Bytes,
+) -> Cluster {
     let (mut cluster, data) = (Cluster::start(), build_data(build_block));
-    for (node, disk) in (0..).zip(&mut cluster.disks) {
+    for (node, disk) in (0..first_stale_node).zip(&mut cluster.disks) {
         *disk = disk.clone_disk();
         let (mut store, replica) = (open_store(disk), ReplicaId(node.into()));
         let last = store.get_state(replica).unwrap().get_last_position();
@@ -36,6 +45,7 @@ fn start_upgraded_cluster(replica_count: u8, build_block: fn(u64) -> Bytes) -> C
     }
     let record = &mut cluster.records[0];
     record.members.truncate(replica_count.into());
+    record.members.iter_mut().skip(first_stale_node as usize).for_each(|member| member.role = Role::Stale);
     (record.replica_count, record.min_copies) = (replica_count, replica_count.min(2));
     cluster.move_target(0, None);
     cluster.write_back();
@@ -489,15 +499,51 @@ fn repair_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release()
     }
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the salvage has spread the misplaced block")]
 fn salvage_does_not_replace_an_intact_block_by_a_misplaced_one() {
-    let mut cluster = start_upgraded_cluster(2, build_seeded_block);
-    cluster.overwrite_stored_block(1, 5, &build_seeded_block(6));
-    cluster.salvage_volume(0);
-    let result = cluster.run_request(build_read(5..6));
-    assert!(result != Some(Ok(build_seeded_block(6))), "the salvage has spread the misplaced block");
+    for node in 0..2 {
+        let mut cluster = start_upgraded_cluster(2, build_seeded_block);
+        cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
+        cluster.salvage_volume(0);
+        for target in 0..2 {
+            cluster.move_target(target, None);
+            let result = cluster.run_request(build_read(5..6));
+            assert!(result != Some(Ok(build_seeded_block(6))), "the salvage has spread the misplaced block");
+            assert!(result == Some(Err(HostError::UnrecoverableRead)), "one vote has decided the block");
+        }
+        let write = HostOperation::Write { offset_bytes: 5 * BLOCK_SIZE as u64, data: build_seeded_block(5) };
+        assert!(cluster.run_request(write) == Some(Ok(Bytes::new())));
+        assert!(cluster.run_request(build_read(0..BLOCK_COUNT)) == Some(Ok(build_data(build_seeded_block))));
+    }
+}
+
+#[test]
+fn salvage_keeps_the_block_on_which_two_members_agree() {
+    for (node, has_old_sources) in (0..3).flat_map(|node| [(node, false), (node, true)]) {
+        let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+        cluster.has_old_sources = has_old_sources;
+        cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
+        cluster.salvage_volume(0);
+        for target in 0..3 {
+            cluster.move_target(target, None);
+            let result = cluster.run_request(build_read(0..BLOCK_COUNT));
+            assert!(result == Some(Ok(build_data(build_seeded_block))), "node {node} supplied its block");
+        }
+    }
+}
+
+#[test]
+fn salvage_on_an_empty_replica_compares_the_blocks_of_its_sources() {
+    for node in 0..2 {
+        let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+        cluster.replicators[2] = start_replicator(2, build_config(), open_store(&MemoryDisk::new(1)));
+        cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
+        cluster.corrupt_block(node, 7);
+        cluster.salvage_volume(2);
+        assert!(cluster.run_request(build_read(5..6)) == Some(Err(HostError::UnrecoverableRead)));
+        let expected = build_data(build_seeded_block).slice(6 * BLOCK_SIZE..);
+        assert!(cluster.run_request(build_read(6..BLOCK_COUNT)) == Some(Ok(expected)));
+    }
 }
 
 #[test]
@@ -594,4 +640,21 @@ fn resync_from_an_older_release_does_not_wait_for_a_member_whose_disk_hangs() {
     cluster.run_for(500 * MILLISECOND);
     let copied_bytes = cluster.replicators[2].get_statistics().catch_up_bytes;
     assert_eq!(copied_bytes, 8 * BLOCK_SIZE as u64, "the resync waits for a second source");
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the resync has copied the misplaced block")]
+fn resync_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release() {
+    let mut cluster = start_upgraded_cluster_with_stale_members(3, 2, build_seeded_block);
+    cluster.has_old_sources = true;
+    // Node 1 is asked first, because it is not the target.
+    cluster.overwrite_stored_block(1, 5, &build_seeded_block(6));
+    cluster.set_role(2, Role::Syncing);
+    cluster.write_back();
+    cluster.set_role(2, Role::InSync);
+    cluster.move_target(2, None);
+    assert!(cluster.run_request(build_read(6..7)) == Some(Ok(build_seeded_block(6))));
+    let result = cluster.run_request(build_read(5..6));
+    assert!(result != Some(Ok(build_seeded_block(6))), "the resync has copied the misplaced block");
 }
