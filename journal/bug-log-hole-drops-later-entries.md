@@ -6,10 +6,15 @@
 
 **Fix.** The skip claims only that its own position is committed, so a record that commits that position is enough. The later entries stay in the tail, where a salvage counts them. A write that starts after the lost one was acknowledged carries that commit itself.
 
-**Open.** Writes that were in flight together with the lost one are still dropped if the node crashes before it logs any commit that includes the lost one. A skip would then call a position committed that may not be, and a target would reject or abandon a correct log for it. The store does not know whether its volume has other replicas, and a tail must be numbered consecutively. A fix needs a change of format: a stored list of disconnected entries that only a salvage commits. Nothing was built for it.
+**Writes in flight.** Those that were in flight together with the lost one were still dropped if the node crashed before it logged a commit that includes the lost one. A skip would call a position committed that may not be, and a target would reject or abandon a correct log for it.
+The first guess was that this needs a stored list of disconnected entries. But a damaged tail already has the right properties: no log is chosen by it, a target sends its entries again, and a salvage counts them. So the replay fills the lost positions with placeholders, which are writes without data, and each start finds the tail damaged from there.
+An ordinary skip commits a damaged tail, so it now stops before a placeholder, whose blocks no gap would cover.
 
-The same model read that a hole with a replica's creation drops all its logged writes, which the engine's test confirms. Only that record names the volume, so the replay cannot create the replica. A fix needs the volume in each record, or a replica without a volume until its assignment arrives. Neither was attempted. The case ends with the replica's first checkpoint.
+**A lost creation.** The same model read that a hole with a replica's creation drops all its logged writes. Only that record names the volume. The replay now creates the replica with volume 0, which no volume has, and its assignment supplies the right one. Any deletion order for that replica deletes it. Without either, it is an orphan.
 
-**Cost.** None.
+**Open.** Uncommitted entries are still dropped in two cases. If the hole held the first entry of their epoch, the epochs of the lost positions are unknown, and so is whether the hole truncated the tail: a later commit in that epoch would prove discarded entries.
+A second hole may have truncated the entries between the two, and their blocks may have been reused. Keeping either needs a stored list of entries outside the tail, which is a change of format.
 
-**Tests.** `uncommitted_entry_after_a_corrupt_log_frame_stays_in_the_tail` and `entry_of_a_corrupt_log_frame_counts_as_committed_only_if_a_later_record_says_so`. `entry_that_was_in_flight_beside_that_of_a_corrupt_log_frame_is_kept_for_a_salvage` and `entry_of_a_replica_whose_creation_is_in_a_corrupt_log_frame_is_kept_for_a_salvage` are expected to fail.
+**Cost.** None. No record, field or tag is new. Earlier builds never stored a write without data, or volume 0.
+
+**Tests.** In `engine/tests/store/corruption.rs`, the tests with `corrupt_log_frame` in their names, of which that of an epoch's start is expected to fail, and `replication/tests/replicators/log_holes.rs`.

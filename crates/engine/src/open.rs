@@ -396,7 +396,7 @@ pub(crate) fn load_tail(
             }
             (source, _) => source.is_none(),
         };
-        if !is_intact {
+        if !is_intact || entry.is_placeholder() {
             first_damaged.get_or_insert(entry.position.sequence);
         }
     }

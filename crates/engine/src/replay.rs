@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use voldrain_disk_io::{BufferPool, FileHandle};
-use voldrain_storage::{LogDamage, Record};
+use voldrain_storage::{LogDamage, Record, UNKNOWN_VOLUME};
 use voldrain_types::{BLOCK_SIZE, Position, ReplicaId};
 
 use crate::admission::apply_logged_action;
@@ -213,6 +213,7 @@ impl RecoveredLog {
             sources: FxHashMap::default(),
             changed_replicas: BTreeSet::new(),
         };
+        let last_header = self.frames.last().map(|(header, _)| *header);
         for (header, records) in self.frames {
             replayer.advance_to(header.generation, header.number);
             for record in records {
@@ -221,6 +222,7 @@ impl RecoveredLog {
             replayer.next.number += 1;
         }
         replayer.advance_to(self.head.generation, self.head.number);
+        last_header.iter().try_for_each(|header| replayer.finish_replicas(header))?;
         let Replayer { damage, changed_replicas, .. } = replayer;
         let has_hole = damage.reason.is_some();
         store.damage.extend(damage.reason);
@@ -274,13 +276,15 @@ impl Replayer<'_> {
             ));
         }
         let has_hole = self.damage.reason.is_some();
+        if has_hole && !matches!(action, Action::Create(_) | Action::Delete) {
+            self.recreate_lost_replica(header, replica)?;
+        }
         let state = self.store.context.replicas.get_replica(replica).map(|replica| &replica.state);
         match (action, state) {
             (action @ (Action::Create(_) | Action::Delete), _) => {
                 self.damage.remove_replica(replica);
                 self.apply_action(header, replica, &action, source)
             }
-            (_, None) if has_hole => Ok(()),
             (_, None) => Err(new_corrupt_error(header, &format!("replica {replica} does not exist"))),
             (Action::Apply(record), Some(state)) if has_hole => {
                 let mut install_source = None;
@@ -290,22 +294,48 @@ impl Replayer<'_> {
                     }
                     _ => install_source = Some(source),
                 }
-                for record in self.damage.translate_record(replica, state, record) {
-                    let source = match &record {
-                        Record::Append { entry, .. } => self.sources.remove(&(replica, entry.position)),
-                        _ => install_source.take(),
-                    };
-                    self.apply_action(
-                        header,
-                        replica,
-                        &Action::Apply(record),
-                        source.unwrap_or(DataSource::Logged),
-                    )?;
-                }
-                Ok(())
+                let records = self.damage.translate_record(replica, state, record);
+                self.apply_translated_records(header, replica, records, install_source)
             }
             (action, Some(_)) => self.apply_action(header, replica, &action, source),
         }
+    }
+
+    /// Creates the replica `id` if a hole held its creation. Only that record names its volume.
+    fn recreate_lost_replica(&mut self, header: &FrameHeader, id: ReplicaId) -> Result<(), StoreError> {
+        if self.store.context.replicas.get_replica(id).is_none() {
+            self.apply_action(header, id, &Action::Create(UNKNOWN_VOLUME), DataSource::Logged)?;
+            let replica = self.store.context.replicas.get_replica_mut(id).expect("it has just been created");
+            self.damage.mark_replica(id, &mut replica.state);
+        }
+        Ok(())
+    }
+
+    fn finish_replicas(&mut self, last_header: &FrameHeader) -> Result<(), StoreError> {
+        for id in self.store.context.replicas.list_ids() {
+            let replica = self.store.context.replicas.get_replica(id).expect("a listed replica exists");
+            let records = self.damage.finish_replica(id, &replica.state);
+            self.apply_translated_records(last_header, id, records, None)?;
+        }
+        Ok(())
+    }
+
+    fn apply_translated_records(
+        &mut self,
+        header: &FrameHeader,
+        id: ReplicaId,
+        records: Vec<Record>,
+        mut install_source: Option<DataSource>,
+    ) -> Result<(), StoreError> {
+        for record in records {
+            let source = match &record {
+                Record::Append { entry, .. } if entry.is_placeholder() => None,
+                Record::Append { entry, .. } => self.sources.remove(&(id, entry.position)),
+                _ => install_source.take(),
+            };
+            self.apply_action(header, id, &Action::Apply(record), source.unwrap_or(DataSource::Logged))?;
+        }
+        Ok(())
     }
 
     fn apply_action(

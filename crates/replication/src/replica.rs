@@ -243,14 +243,24 @@ impl Replica {
 
     /// Commits the part of the tail that the committed position `known` proves.
     pub fn commit_known(&mut self, context: &mut Context, known: Position) {
-        self.commit_proven_entries(context, known, false);
+        self.commit_proven_entries(context, known, None);
     }
 
-    /// Unless `includes_damaged`, the commit ends before `ReplicaState::first_damaged_entry`, which may be sent again.
-    fn commit_proven_entries(&mut self, context: &mut Context, known: Position, includes_damaged: bool) {
+    /// Unless a skip to `skip_position` follows, the commit ends before `ReplicaState::first_damaged_entry`, which may be
+    /// sent again.
+    fn commit_proven_entries(
+        &mut self,
+        context: &mut Context,
+        known: Position,
+        skip_position: Option<Position>,
+    ) {
         let Some(state) = self.get_state(context) else { return };
-        let first_damaged = state.first_damaged_entry.filter(|_| !includes_damaged);
-        if let Some(proven) = state.find_proven_sequence(known) {
+        let first_damaged = state.first_damaged_entry.filter(|_| skip_position.is_none());
+        let proven = match skip_position.is_some_and(|to| state.is_salvage_skip(to)) {
+            true => state.find_salvaged_sequence(known),
+            false => state.find_proven_sequence(known),
+        };
+        if let Some(proven) = proven {
             let proven = first_damaged.map_or(proven, |first| proven.min(SequenceNumber(first.0 - 1)));
             // A lone commit is not synced, so no reply may wait for its index.
             context.store.submit_record(self.id, Record::Commit(proven));

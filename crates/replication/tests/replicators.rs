@@ -14,6 +14,8 @@ mod flow_control;
 mod forks;
 #[path = "replicators/log_depth.rs"]
 mod log_depth;
+#[path = "replicators/log_holes.rs"]
+mod log_holes;
 #[path = "replicators/misplaced_blocks.rs"]
 mod misplaced_blocks;
 #[path = "replicators/salvage.rs"]

@@ -2,7 +2,8 @@
 //!
 //! A hole may have held records of any replica. A replica is unaffected if its next entry continues its
 //! log. Every other one gets `has_lost_records`, and keeps its later writes behind a gap, so that
-//! replication copies only what the hole held.
+//! replication copies only what the hole held. If the hole's last entries are not known to be committed, placeholders take
+//! their positions in the tail instead.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ enum Progress {
     /// No entry has followed the hole. `had_lost_records` is the replica's state before the hole.
     Unknown { had_lost_records: bool },
     /// These consecutive entries follow the hole. The position before them is not known to be committed yet.
-    Disconnected(Vec<Entry>),
+    Disconnected { entries: Vec<Entry>, committed: SequenceNumber },
     /// The log continues behind a gap.
     Reconnected,
 }
@@ -33,11 +34,14 @@ impl LogDamage {
         states: impl Iterator<Item = (ReplicaId, &'a mut ReplicaState)>,
     ) {
         self.reason.get_or_insert(reason);
-        for (replica, state) in states {
-            let had_lost_records = std::mem::replace(&mut state.has_lost_records, true);
-            if !matches!(self.replicas.get(&replica), Some(Progress::Unknown { .. })) {
-                self.replicas.insert(replica, Progress::Unknown { had_lost_records });
-            }
+        states.for_each(|(replica, state)| self.mark_replica(replica, state));
+    }
+
+    /// Notes that the last hole may have held records of `replica`.
+    pub fn mark_replica(&mut self, replica: ReplicaId, state: &mut ReplicaState) {
+        let had_lost_records = std::mem::replace(&mut state.has_lost_records, true);
+        if !matches!(self.replicas.get(&replica), Some(Progress::Unknown { .. })) {
+            self.replicas.insert(replica, Progress::Unknown { had_lost_records });
         }
     }
 
@@ -71,12 +75,12 @@ impl LogDamage {
                 self.replicas.remove(&replica);
                 vec![Record::ClearLostRecords, Record::Append { entry, committed }]
             }
-            (Progress::Disconnected(entries), Record::Append { entry, committed }) => {
+            (Progress::Disconnected { entries, .. }, Record::Append { entry, committed }) => {
                 entries.push(entry);
                 progress.reconnect(state, committed)
             }
             (Progress::Unknown { .. }, Record::Append { entry, committed }) => {
-                *progress = Progress::Disconnected(vec![entry]);
+                *progress = Progress::Disconnected { entries: vec![entry], committed };
                 progress.reconnect(state, committed)
             }
             (_, Record::Commit(committed)) => progress.reconnect(state, committed),
@@ -86,16 +90,39 @@ impl LogDamage {
             }
         }
     }
+
+    /// Returns the records that keep the entries which are still disconnected at the end of the log, for a salvage.
+    pub fn finish_replica(&mut self, replica: ReplicaId, state: &ReplicaState) -> Vec<Record> {
+        let Some(Progress::Disconnected { entries, committed }) = self.replicas.remove(&replica) else {
+            return Vec::new();
+        };
+        let (first, last) = (entries[0].position, state.get_last_position());
+        // If the hole held the start of an epoch, neither the positions in it nor the fate of the tail are known.
+        if first.epoch != last.epoch || first <= last || state.tail.iter().any(Entry::is_placeholder) {
+            return Vec::new();
+        }
+        let lost_sequences = committed.max(last.sequence).0 + 1..first.sequence.0;
+        let positions =
+            lost_sequences.map(|sequence| Position { sequence: SequenceNumber(sequence), ..first });
+        let entries = positions.map(Entry::new_placeholder).chain(entries);
+        if committed <= last.sequence {
+            return entries.map(|entry| Record::Append { entry, committed }).collect();
+        }
+        Progress::Disconnected { entries: entries.collect(), committed }.reconnect(state, committed)
+    }
 }
 
 impl Progress {
     /// Continues the log at the first entry after the hole, if `committed` includes the position that it skips to.
     fn reconnect(&mut self, state: &ReplicaState, committed: SequenceNumber) -> Vec<Record> {
-        let Self::Disconnected(entries) = self else { return Vec::new() };
+        let Self::Disconnected { entries, committed: max_committed } = self else { return Vec::new() };
+        *max_committed = committed.max(*max_committed);
         let Entry { position, operation } = &entries[0];
         // Only the first entry of an epoch, which changes no block, has a predecessor in another epoch.
+        let last = state.get_last_position();
+        let is_within_epoch = last.epoch == position.epoch && last < *position;
         let to = match operation {
-            Operation::StartEpoch => *position,
+            Operation::StartEpoch if !is_within_epoch => *position,
             _ => Position { sequence: SequenceNumber(position.sequence.0 - 1), ..*position },
         };
         if to.sequence > committed {

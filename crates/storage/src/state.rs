@@ -18,6 +18,9 @@ use crate::Lineage;
 /// Every block index, whatever the size of the volume.
 pub const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
 
+/// The volume of a replica whose creation is lost with a log frame, until it is opened. No volume has this id.
+pub const UNKNOWN_VOLUME: VolumeId = VolumeId(0);
+
 /// How far a salvage skips. It exceeds the writes that a damaged log can lose. Their blocks may still be in a replica,
 /// and a copy finds only stamps up to the end of a gap.
 pub const SEQUENCE_JUMP: u64 = 1 << 32;
@@ -59,6 +62,18 @@ impl Operation {
 pub struct Entry {
     pub position: Position,
     pub operation: Operation,
+}
+
+impl Entry {
+    /// Stands in a tail for an uncommitted entry whose log frame is lost. It is a write without data, which no target
+    /// creates, and it counts as damaged.
+    pub fn new_placeholder(position: Position) -> Self {
+        Self { position, operation: Operation::Write { first_block: 0, data: Bytes::new() } }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        matches!(&self.operation, Operation::Write { data, .. } if data.is_empty())
+    }
 }
 
 /// In `blocks`, the replica may lack writes numbered above `after` and at most `gap_end`.
@@ -190,7 +205,7 @@ pub struct ReplicaState {
     /// Set from a salvage's skip until the next write is committed.
     #[serde(skip)]
     pub salvage_bounds: Option<SalvageBounds>,
-    /// The first entry of the tail whose data the start found corrupt. Only a skip commits it and its successors, and
+    /// The first entry of the tail whose data the start found corrupt or lost. Only a skip commits it and its successors, and
     /// their data must not be sent. Each start finds it again.
     #[serde(skip)]
     pub first_damaged_entry: Option<SequenceNumber>,
@@ -224,12 +239,24 @@ impl ReplicaState {
     }
 
     /// Returns the last entry of the tail that the committed position `known` proves committed: entries of
-    /// one epoch were numbered by one target, so the lower ones precede `known` in its log.
+    /// one epoch were numbered by one target, so the lower ones precede `known` in its log. It precedes every
+    /// placeholder, because no gap would cover a committed one.
     pub fn find_proven_sequence(&self, known: Position) -> Option<SequenceNumber> {
+        let proven = self.find_salvaged_sequence(known)?;
+        let placeholder = self.tail.iter().find(|entry| entry.is_placeholder());
+        Some(placeholder.map_or(proven, |entry| proven.min(SequenceNumber(entry.position.sequence.0 - 1))))
+    }
+
+    /// Like `find_proven_sequence`, but for the skip of a salvage, whose gap covers the placeholders.
+    pub fn find_salvaged_sequence(&self, known: Position) -> Option<SequenceNumber> {
         let mut positions = self.tail.iter().rev().map(|entry| entry.position);
         positions
             .find(|position| position.epoch == known.epoch && *position <= known)
             .map(|position| position.sequence)
+    }
+
+    pub fn is_salvage_skip(&self, to: Position) -> bool {
+        to.sequence.0.saturating_sub(self.committed.sequence.0) >= SEQUENCE_JUMP
     }
 
     /// Whether the log has continued without one of `source_positions`.
@@ -306,7 +333,7 @@ impl ReplicaState {
             self.committed = start;
         }
         // The members of a salvage may have used the same stamps for different writes, so they copy all that they cover.
-        let is_salvage = to.sequence.0.saturating_sub(self.committed.sequence.0) >= SEQUENCE_JUMP;
+        let is_salvage = self.is_salvage_skip(to);
         let after = if is_salvage { self.delta_start.unwrap_or_default() } else { self.committed }.sequence;
         if is_salvage {
             let (is_complete, committed) = (self.is_complete(), self.committed.sequence);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use voldrain_storage::{
-    DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent, Urgency,
+    DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent, UNKNOWN_VOLUME, Urgency,
 };
 use voldrain_types::{DiskKey, ReplicaId, VolumeId};
 
@@ -46,6 +46,19 @@ impl ReplicaStore for Store {
             if let Some(reason) = self.get_failure().map(str::to_owned) {
                 self.fail_replica(replica, Health::Failed, &reason);
             }
+        }
+    }
+
+    fn open_replica(&mut self, replica: ReplicaId, volume: VolumeId, _disk: DiskKey) {
+        self.create_replica(replica, volume);
+        let (replicas, now) = (&mut self.context.replicas, self.context.devices.io.now);
+        // Nothing is logged, because each start opens the replica again.
+        if let Some(stored) = replicas.get_replica_mut(replica)
+            && stored.state.volume == UNKNOWN_VOLUME
+            && volume != UNKNOWN_VOLUME
+        {
+            stored.state.volume = volume;
+            replicas.mark_changed(now, replica, 0);
         }
     }
 

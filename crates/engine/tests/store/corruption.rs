@@ -459,9 +459,7 @@ fn entry_of_a_corrupt_log_frame_counts_as_committed_only_if_a_later_record_says_
     assert!(store.get_state(REPLICA).unwrap().committed.sequence < SequenceNumber(2));
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the intact entry is lost")]
 fn entry_that_was_in_flight_beside_that_of_a_corrupt_log_frame_is_kept_for_a_salvage() {
     let store = open_store_with_entry_after_hole(SequenceNumber(1));
     assert_eq!(
@@ -474,6 +472,44 @@ fn entry_that_was_in_flight_beside_that_of_a_corrupt_log_frame_is_kept_for_a_sal
 /// See the known issues in README.md.
 #[test]
 #[should_panic(expected = "the intact entry is lost")]
+fn entry_that_was_in_flight_beside_an_epoch_start_in_a_corrupt_log_frame_is_kept_for_a_salvage() {
+    let (disk, mut store) = create_store(1);
+    for (block, epoch, committed) in [(0, 1, 0), (1, 2, 1), (2, 2, 1)] {
+        let mut entry = build_entry(&store, REPLICA, build_write(block, 1, block + 1));
+        entry.position.epoch = voldrain_types::Epoch(epoch);
+        store.submit_record(REPLICA, Record::Append { entry, committed: SequenceNumber(committed) });
+        store.run_requests();
+    }
+    drop(store);
+    overwrite_file(&disk, "journal-0", 4 * 4096 + 30, &[0xff; 4]);
+    let last_position = open_store(&disk).get_state(REPLICA).unwrap().get_last_position();
+    assert_eq!(last_position.sequence.0, 3, "the intact entry is lost");
+}
+
+#[test]
+fn gap_covers_the_committed_entries_of_corrupt_log_frames_and_placeholders_the_others() {
+    let (disk, mut store) = create_store_with(1, StoreConfig::default());
+    // The last write bypasses the log.
+    for (block, block_count, committed) in [(0, 1, 0), (1, 1, 1), (2, 1, 1), (3, 256, 2)] {
+        let entry = build_entry(&store, REPLICA, build_write(block, block_count, block + 1));
+        store.submit_record(REPLICA, Record::Append { entry, committed: SequenceNumber(committed) });
+        store.run_requests();
+    }
+    drop(store);
+    [4, 6].into_iter().for_each(|block| overwrite_file(&disk, "journal-0", block * 4096 + 30, &[0xff; 4]));
+    let mut store = reopen_after_power_loss(&disk, open_store(&disk));
+    let state = store.get_state(REPLICA).unwrap();
+    assert_eq!((state.committed.sequence.0, state.get_last_position().sequence.0), (2, 4));
+    assert_eq!(state.gaps, [Gap { blocks: ALL_BLOCKS, after: SequenceNumber(1) }]);
+    assert_eq!(state.first_damaged_entry, Some(SequenceNumber(3)));
+    store.submit_record(REPLICA, Record::Commit(SequenceNumber(4)));
+    store.run_requests();
+    let mut store = reopen_after_power_loss(&disk, store);
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(1, 1)));
+    assert_eq!(read_blocks(&mut store, REPLICA, 3..259), Ok(build_data(4, 256)));
+}
+
+#[test]
 fn entry_of_a_replica_whose_creation_is_in_a_corrupt_log_frame_is_kept_for_a_salvage() {
     let (disk, mut store) = create_store(1);
     commit_write(&mut store, REPLICA, 0, 1);
@@ -481,7 +517,14 @@ fn entry_of_a_replica_whose_creation_is_in_a_corrupt_log_frame_is_kept_for_a_sal
     drop(store);
     // The second frame creates the replica.
     overwrite_file(&disk, "journal-0", 4096 + 30, &[0xff; 4]);
-    assert!(open_store(&disk).get_state(REPLICA).is_some(), "the intact entry is lost");
+    let mut store = reopen_after_power_loss(&disk, open_store(&disk));
+    assert!(store.get_state(REPLICA).is_some(), "the intact entry is lost");
+    store.open_replica(REPLICA, VolumeId(1), Default::default());
+    stop_store(store);
+    let mut store = open_store(&disk);
+    let state = store.get_state(REPLICA).unwrap();
+    assert_eq!((state.volume, state.has_lost_records), (VolumeId(1), true));
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(1, 1)));
 }
 
 #[test]

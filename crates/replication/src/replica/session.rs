@@ -132,7 +132,7 @@ impl Replica {
                 for known in
                     known_committed.into_iter().chain([to]).filter(|known| known.sequence <= to.sequence)
                 {
-                    self.commit_proven_entries(context, known, true);
+                    self.commit_proven_entries(context, known, Some(to));
                 }
                 if self
                     .get_state(context)

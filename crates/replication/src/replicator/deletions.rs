@@ -3,7 +3,7 @@
 //! Nothing else deletes a replica. An order is confirmed once the deletion is durable, and the
 //! controller repeats it in every snapshot until then.
 
-use voldrain_storage::{LogIndex, ReplicaStore};
+use voldrain_storage::{LogIndex, ReplicaStore, UNKNOWN_VOLUME};
 use voldrain_types::ReplicaId;
 use voldrain_types::control::{DeletionOrder, UnassignedReplica};
 
@@ -18,7 +18,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             return tracing::error!(%replica, %volume, "ignoring the order to delete an assigned replica");
         }
         let ReplicationConfig { shard_index, shard_count, .. } = self.context.config;
-        if stored_volume == Some(volume) {
+        if stored_volume == Some(volume) || stored_volume == Some(UNKNOWN_VOLUME) {
             self.failed_replicas.remove(&replica);
             let disk = self.context.store.get_disk(replica);
             self.pending_deletions.push((order, self.context.store.delete_replica(replica), disk));
