@@ -86,7 +86,10 @@ async fn run_stream(
     leader
         .send_node_event(
             stream,
-            NodeEvent::Opened(NodeSender { queue, join_permit, _close_guard: close_guard }, hello),
+            NodeEvent::Opened(
+                NodeSender { queue, join_permit, has_sent_waiver: false, _close_guard: close_guard },
+                hello,
+            ),
         )
         .await;
     let result = tokio::select! {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use voldrain_api::{ApiError, ErrorKind};
 use voldrain_reconciler::{Command, Reply, StreamId};
+use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
 use super::LeaderState;
@@ -21,7 +22,28 @@ pub struct NodeSender {
     pub queue: mpsc::Sender<QueuedMessage>,
     /// Travels with the first message, and is released when that is encoded.
     pub join_permit: Option<OwnedSemaphorePermit>,
+    /// The last heartbeat has waived the node's lease.
+    pub has_sent_waiver: bool,
     pub _close_guard: oneshot::Sender<()>,
+}
+
+impl NodeSender {
+    /// Returns whether to send a heartbeat with `lease_start`. Unless `is_leadership_valid`, it must renew no lease,
+    /// because a successor may already be waiting for those to expire.
+    pub(super) fn prepare_heartbeat(
+        &mut self,
+        lease_start: &mut Option<Timestamp>,
+        is_leadership_valid: bool,
+    ) -> bool {
+        let had_sent_waiver = std::mem::replace(&mut self.has_sent_waiver, lease_start.is_none());
+        match lease_start {
+            _ if is_leadership_valid => {}
+            Some(lease_start) => *lease_start = Timestamp::ZERO,
+            // A waiver lasts without repetition, which would renew the lease for sizes.
+            None => return !had_sent_waiver,
+        }
+        true
+    }
 }
 
 pub enum NodeEvent {
@@ -132,3 +154,26 @@ impl LeaderHandle {
 }
 
 pub const EXPIRED_LEASE_MESSAGE: &str = "the leader cannot renew its leadership in the store";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leader_that_may_be_deposed_echoes_no_time_and_repeats_no_waiver() {
+        let (queue, _close_guard) = (mpsc::channel(1).0, oneshot::channel().0);
+        let mut sender = NodeSender { queue, join_permit: None, has_sent_waiver: false, _close_guard };
+        let time = Some(Timestamp::from_secs(7));
+        for (mut lease_start, is_leadership_valid, expected) in [
+            (time, true, Some(time)),
+            (time, false, Some(Some(Timestamp::ZERO))),
+            (None, false, Some(None)),
+            (None, false, None),
+            (None, true, Some(None)),
+            (None, false, None),
+        ] {
+            let is_sent = sender.prepare_heartbeat(&mut lease_start, is_leadership_valid);
+            assert_eq!(is_sent.then_some(lease_start), expected);
+        }
+    }
+}

@@ -355,11 +355,10 @@ impl Leader {
                 {
                     self.state.keyring.complete_update(stream, update);
                 }
-                // A successor may already be waiting for the leases of this leader's nodes to expire.
-                if let ControllerMessage::Heartbeat { lease_start: Some(lease_start), .. } = &mut message
-                    && !self.leadership.is_lease_valid()
+                if let ControllerMessage::Heartbeat { lease_start, .. } = &mut message
+                    && !sender.prepare_heartbeat(lease_start, self.leadership.is_lease_valid())
                 {
-                    *lease_start = Default::default();
+                    return;
                 }
                 if let Err(error) = sender.queue.try_send((Box::new(message), sender.join_permit.take())) {
                     if matches!(error, mpsc::error::TrySendError::Full(_)) {

@@ -56,10 +56,11 @@ impl NvmeServer {
             Some(_) => now + LEASE_RENEWAL_DELAY,
         };
         self.lease = Some(start..new_end);
+        self.is_lease_confirmed = lease_start.is_some() || now >= start;
     }
 
     pub(super) fn has_lease(&self, now: Timestamp) -> bool {
-        self.lease.as_ref().is_none_or(|lease| lease.contains(&now))
+        self.lease.as_ref().is_none_or(|lease| self.is_lease_confirmed && lease.contains(&now))
     }
 
     pub(super) fn get_size_evidence(&self, now: Timestamp, host: HostId, nsid: u32) -> SizeEvidence {

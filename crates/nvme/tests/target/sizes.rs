@@ -89,11 +89,71 @@ fn heartbeats_that_have_waited_renew_no_lease() {
     assert_eq!(fetch_size_after_pause(true), None);
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the size may be outdated")]
 fn heartbeats_that_have_waited_renew_no_lease_during_a_waiver() {
     assert_eq!(fetch_size_after_pause(false), None, "the size may be outdated");
+}
+
+impl Fixture {
+    fn send_waivers(&mut self, count: u32) {
+        for _ in 0..count {
+            self.target.renew_lease(self.now, None);
+            self.advance_time(HEARTBEAT_INTERVAL);
+        }
+    }
+}
+
+#[test]
+fn continuous_heartbeats_renew_the_lease_during_a_waiver() {
+    let mut fixture = Fixture::new();
+    fixture.lose_lease();
+    let admin = fixture.connect_host().admin;
+    assert_eq!(fixture.fetch_size(admin), None);
+    fixture.send_event_request(admin);
+    fixture.send_waivers(4);
+    assert_eq!(fixture.receive_notice(admin), Notice::NamespacesChanged);
+    for _ in 0..16 {
+        assert_eq!(fixture.fetch_size(admin), Some(VOLUME_BYTES));
+        fixture.send_waivers(1);
+    }
+}
+
+/// Asserts that `standby` reports no smaller size than another node, whose leader has waited for `standby` in vain.
+fn assert_size_after_missed_growth(mut standby: Fixture) {
+    let mut other = Fixture::new();
+    other.grow_volume(true);
+    other.send_heartbeats(MAX_SIZE_WITHHOLDING_DURATION.div_duration_f64(HEARTBEAT_INTERVAL) as u32);
+    other.grow_volume(false);
+    let (admin, standby_admin) = (other.connect_host().admin, standby.connect_host().admin);
+    assert_eq!(other.fetch_size(admin), Some(2 * VOLUME_BYTES));
+    assert_ne!(standby.fetch_size(standby_admin), Some(VOLUME_BYTES), "the size is outdated");
+}
+
+#[test]
+fn standby_whose_clock_ran_in_a_pause_reports_no_former_size() {
+    let mut standby = Fixture::new();
+    standby.send_heartbeats(1);
+    standby.advance_time(MAX_SIZE_WITHHOLDING_DURATION);
+    assert_size_after_missed_growth(standby);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the size is outdated")]
+fn standby_whose_clock_was_stopped_in_a_pause_reports_no_former_size() {
+    let mut standby = Fixture::new();
+    standby.send_heartbeats(1);
+    assert_size_after_missed_growth(standby);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the size is outdated")]
+fn standby_whose_heartbeats_lag_by_5_seconds_reports_no_former_size_during_a_waiver() {
+    let mut standby = Fixture::new();
+    // All of these were sent before the growth, which is still behind them.
+    standby.send_waivers(20);
+    assert_size_after_missed_growth(standby);
 }
 
 #[test]
