@@ -16,6 +16,8 @@ use super::migration::{is_migration_pending, migrate_store};
 use super::snapshot::{apply_writes, read_records};
 
 const LOG_ENTRIES_PER_READ: u64 = 32;
+/// Each slow poll restarts the leader timeout. After this many without a change, at least three timeouts have passed.
+const MAX_SLOW_POLL_COUNT: u32 = 6;
 
 pub enum Election {
     Won(Arc<Leadership>, Records),
@@ -49,6 +51,8 @@ pub struct Standby {
     pub takeover_delay: Duration,
     /// The latest observation, and since when all observations have succeeded and equalled it.
     unchanged_since: Option<(Observation, Instant)>,
+    /// The polls since the latest change or failure that took half of the leader timeout.
+    slow_poll_count: u32,
     mirror: Option<(Head, Records)>,
 }
 
@@ -67,6 +71,7 @@ impl Standby {
             should_depose_leader: false,
             takeover_delay: Duration::ZERO,
             unchanged_since: None,
+            slow_poll_count: 0,
             mirror: None,
         }
     }
@@ -78,14 +83,10 @@ impl Standby {
         let start_time = Instant::now();
         let observation = self.read_election_keys().await?;
         self.has_seen_live_leader |= previous.as_ref().is_some_and(|(previous, _)| *previous != observation);
-        let unchanged_since = match previous {
-            Some((previous, time))
-                if previous == observation && start_time.elapsed() < self.leader_timeout / 2 =>
-            {
-                time
-            }
-            _ => Instant::now(),
-        };
+        let previous_time = previous.filter(|(previous, _)| *previous == observation).map(|(_, time)| time);
+        let is_slow = start_time.elapsed() >= self.leader_timeout / 2;
+        self.slow_poll_count = previous_time.map_or(0, |_| self.slow_poll_count + u32::from(is_slow));
+        let unchanged_since = previous_time.filter(|_| !is_slow).unwrap_or_else(Instant::now);
         let leader = observation.leader.as_deref().and_then(decode_term_value);
         let is_leader_gone = leader.is_none_or(|(term, name)| {
             !self.store.backend.is_shared()
@@ -93,7 +94,8 @@ impl Standby {
                 // The leader was this controller's previous process.
                 || (self.is_first_observation && name == self.name)
         });
-        let is_leader_silent = start_time.saturating_duration_since(unchanged_since) >= self.leader_timeout;
+        let is_leader_silent = start_time.saturating_duration_since(unchanged_since) >= self.leader_timeout
+            || self.slow_poll_count >= MAX_SLOW_POLL_COUNT;
         let leader_name = leader.map_or("", |(_, name)| name).to_owned();
         self.update_mirror(observation.head).await?;
         let takeover = if is_leader_gone || is_leader_silent || self.should_depose_leader {

@@ -46,6 +46,7 @@ test_both_backends! {
     large_records_are_flushed_within_the_request_limit
     missing_log_entry_is_refused
     standby_that_missed_many_transactions_loads_all_records
+    standby_whose_polls_are_all_slow_replaces_a_silent_leader
     unknown_format_is_refused
 }
 
@@ -149,15 +150,21 @@ struct ObservedBackend {
     write_counts: Mutex<Vec<usize>>,
     /// Further transactions fail without effect.
     max_transaction_count: AtomicUsize,
+    heartbeat_read_delay: Duration,
 }
 
-async fn start_observed_leader(backend: &Arc<dyn Backend>) -> (Arc<ObservedBackend>, Arc<Leadership>) {
-    let observed = Arc::new(ObservedBackend {
+fn observe_backend(backend: &Arc<dyn Backend>, heartbeat_read_delay: Duration) -> Arc<ObservedBackend> {
+    Arc::new(ObservedBackend {
         inner: backend.clone(),
         should_lose_reply: AtomicBool::new(false),
         write_counts: Mutex::default(),
         max_transaction_count: AtomicUsize::new(usize::MAX),
-    });
+        heartbeat_read_delay,
+    })
+}
+
+async fn start_observed_leader(backend: &Arc<dyn Backend>) -> (Arc<ObservedBackend>, Arc<Leadership>) {
+    let observed = observe_backend(backend, Duration::ZERO);
     let (leader, _) =
         win_election(&mut Standby::new(observed.clone(), "first".to_owned(), LEADER_TIMEOUT)).await;
     observed.write_counts.lock().unwrap().clear();
@@ -199,8 +206,15 @@ impl Backend for ObservedBackend {
     }
 
     async fn read_heartbeat(&self, term: u64) -> Result<Heartbeat, StoreError> {
+        tokio::time::sleep(self.heartbeat_read_delay).await;
         self.inner.read_heartbeat(term).await
     }
+}
+
+async fn standby_whose_polls_are_all_slow_replaces_a_silent_leader(backend: Arc<dyn Backend>) {
+    win_election(&mut build_standby(&backend, "first")).await;
+    let slow_backend: Arc<dyn Backend> = observe_backend(&backend, LEADER_TIMEOUT / 2);
+    win_election(&mut build_standby(&slow_backend, "second")).await;
 }
 
 async fn commit_with_a_lost_reply_is_applied_once(backend: Arc<dyn Backend>) {

@@ -21,7 +21,7 @@ use crate::RecordKey;
 use crate::disks::views::list_disk_statuses;
 use crate::placement::{Location, Placement, Reservations, avoid_next_waves, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
-use crate::rollback::cold_start::check_names_unused;
+use crate::rollback::cold_start::{check_names_unused, check_volume_witnessed};
 use crate::state::{
     ClusterState, MAX_VOLUMES_PER_HOST, Priority, describe_disk, generate_uuid, get_disk_name,
 };
@@ -70,6 +70,13 @@ pub fn apply_volumes(
         || steps.iter().any(|(_, step)| matches!(step, Step::Create { .. }))
     {
         check_names_unused(cluster)?;
+    }
+    for (spec, step) in &steps {
+        if let Step::Update(id) = *step
+            && !is_satisfied(cluster, id, spec)
+        {
+            check_volume_witnessed(cluster, id)?;
+        }
     }
     for (nqn, &volume_count) in &claims.attachment_counts {
         check_host_confirmed(cluster, nqn)?;

@@ -5,6 +5,7 @@
 use voldrain_api::{ApiError, DiskAction, ErrorKind, RolloutAction};
 
 use super::Command;
+use crate::rollback::cold_start::{check_no_hidden_records, check_volume_witnessed};
 use crate::rollback::{RollbackRecovery, describe_unheard_nodes};
 use crate::state::ClusterState;
 use crate::validation::{find_node, find_volume};
@@ -50,6 +51,26 @@ fn check_volume_confirmed(cluster: &ClusterState, name: &str) -> Result<(), ApiE
             Err(ApiError::new(ErrorKind::Unavailable, format!("volume {name} cannot change now: {cause}")))
         }
         result => check_name_known(cluster, result.is_ok()),
+    }
+}
+
+/// Refuses a command whose records the absent nodes of a cold start may replace. `apply_volumes` checks its own changes,
+/// so that a request which is satisfied already succeeds.
+pub fn check_records_witnessed(cluster: &ClusterState, command: &Command) -> Result<(), ApiError> {
+    match command {
+        Command::DeleteVolume { volume, force: true } if find_volume(cluster, volume).is_ok() => Ok(()),
+        Command::DeleteVolume { volume, .. }
+        | Command::Grow { volume, .. }
+        | Command::Detach { volume, .. }
+        | Command::SetVolume { volume, .. }
+        | Command::MoveReplica { volume, .. }
+        | Command::Move { volume, .. } => match find_volume(cluster, volume) {
+            Ok(id) => check_volume_witnessed(cluster, id),
+            Err(_) => check_no_hidden_records(cluster),
+        },
+        Command::SetHostSecret(request) if cluster.index.host_names.contains_key(&request.host_nqn) => Ok(()),
+        Command::SetHostSecret(_) | Command::DeleteHost { .. } => check_no_hidden_records(cluster),
+        _ => Ok(()),
     }
 }
 

@@ -17,7 +17,7 @@ use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
 
 use self::apply::apply_volumes;
-use self::guards::check_records_confirmed;
+use self::guards::{check_records_confirmed, check_records_witnessed};
 use self::hosts::{delete_host, delete_host_conflict, set_host_secret};
 use self::nodes::{cordon_nodes, delete_node, delete_orphan, drain_nodes, evacuate_nodes, uncordon_nodes};
 use self::recover::{recover_store, recover_volume};
@@ -25,6 +25,7 @@ use self::volumes::{attach_volume, delete_volume, detach_volume, grow_volume, mo
 use crate::disks::replacement::{Replacement, supersede_disks};
 use crate::moves::rebalance::Requester;
 use crate::record_holders::{MAX_COMMAND_DELAY, are_records_saved, lacks_quorum};
+use crate::rollback::cold_start::advance_cold_start;
 use crate::state::ClusterState;
 use crate::validation::{check_nodes_decided, find_host, find_node};
 use crate::views::build_drain_view;
@@ -257,6 +258,9 @@ impl Reconciler {
             return Err(ApiError::new(ErrorKind::Unsafe, message));
         }
         check_records_confirmed(cluster, &self.recovery, &command)?;
+        // The reports since the last periodic check may have ended the wait.
+        advance_cold_start(cluster, &self.rollouts.measurements);
+        check_records_witnessed(cluster, &command)?;
         let accepted = match command {
             Command::Apply(request) => apply_volumes(cluster, actor, &request),
             Command::DeleteVolume { volume, force } => delete_volume(cluster, actor, &volume, force),

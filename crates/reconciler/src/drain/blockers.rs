@@ -29,6 +29,8 @@ pub(crate) enum BlockerCause {
     WaitingForCopy(NodeId),
     /// A label or a fault of this node keeps one of the volume's replicas from catching up or moving.
     WaitingForNode(NodeId),
+    /// The target does not move, because a comparison has found a mismatch.
+    ReplicasDiffer,
     /// Nothing is in progress, and no other cause applies. The volume's own message says what it waits for.
     Pending,
 }
@@ -73,7 +75,10 @@ pub fn is_drain_blocked(cluster: &ClusterState, node: &Node) -> bool {
         let volume = &cluster.volumes[id];
         match find_blocker_cause(cluster, volume, node.record.id) {
             Some(
-                BlockerCause::NoDestination | BlockerCause::NoDeltaNode | BlockerCause::EphemeralDisk(_),
+                BlockerCause::NoDestination
+                | BlockerCause::NoDeltaNode
+                | BlockerCause::EphemeralDisk(_)
+                | BlockerCause::ReplicasDiffer,
             ) => true,
             Some(BlockerCause::VolumeUnavailable) => is_waiting_for_node(cluster, volume),
             _ => false,
@@ -215,6 +220,9 @@ pub fn find_move_blocker(
     volume: &Volume,
     is_excluded: impl Fn(NodeId) -> bool,
 ) -> Option<BlockerCause> {
+    if volume.stored.mismatched_block_count > 0 {
+        return Some(BlockerCause::ReplicasDiffer);
+    }
     let record = volume.get_record();
     let is_candidate = |member: &&Member| {
         member.is_full()

@@ -8,7 +8,12 @@ use crate::state::{ClusterState, Move, MoveReason, Volume};
 
 /// Whether `member` could take the target, if the volume's hosts have a path to it.
 pub fn can_host_target(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
-    !cluster.nodes[&member.node].is_cordoned() && can_serve(cluster, volume, member)
+    is_planned_move_allowed(cluster, volume, member.node) && can_serve(cluster, volume, member)
+}
+
+/// While the replicas differ, hosts would read other data after a move.
+fn is_planned_move_allowed(cluster: &ClusterState, volume: &Volume, node: NodeId) -> bool {
+    !cluster.nodes[&node].is_cordoned() && volume.stored.mismatched_block_count == 0
 }
 
 fn can_serve(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
@@ -25,7 +30,7 @@ fn can_serve(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
 
 pub fn list_destinations(cluster: &ClusterState, volume: &Volume) -> SmallVec<[NodeId; 4]> {
     let mut nodes = list_last_resorts(cluster, volume);
-    nodes.retain(|node| !cluster.nodes[node].is_cordoned());
+    nodes.retain(|node| is_planned_move_allowed(cluster, volume, *node));
     nodes
 }
 

@@ -147,27 +147,52 @@ pub fn describe_missing_witnesses(cluster: &ClusterState, volume: &Volume) -> St
     )
 }
 
-/// Whether the cluster may have lost power, and the absent nodes may be the only ones that have saved a new name.
+/// Whether the absent nodes may be the only ones that have saved a new name. If one node is a quorum, that would follow
+/// from any dead node, so it then also takes a possible power loss.
 fn may_hide_names(cluster: &ClusterState, cold_start: &ColdStart) -> bool {
-    let is_counted =
-        |node: &Node| node.has_reported() && !cold_start.pending_nodes.contains_key(&node.record.id);
+    // A node without a replica may have joined since the start.
+    let is_counted = |node: &Node| {
+        node.has_reported()
+            && !cold_start.pending_nodes.contains_key(&node.record.id)
+            && (cluster.volumes.is_empty() || !node.index.volumes.is_empty())
+    };
     let may_have_lost_power = cold_start.has_restarted_members()
         || cold_start.has_restarted_witness
         || !cold_start.unreliable_witnesses.is_empty()
         || !cluster.nodes.values().any(is_counted);
-    may_have_lost_power && cold_start.may_hide_quorum(true)
+    (may_have_lost_power || cold_start.quorum_size > 1) && cold_start.may_hide_quorum(true)
 }
 
-fn describe_hidden_names(cluster: &ClusterState) -> Option<String> {
+fn describe_hidden_records(cluster: &ClusterState) -> Option<String> {
     let is_refused = may_hide_names(cluster, cluster.record.history.cold_start.as_ref()?)
         && iter_silent_nodes(cluster).next().is_some();
     is_refused.then(|| {
         format!(
-            "no volume is created or attached, because the control plane has restarted, and if its store was rolled back, \
-             later volumes may be on {}; start each, or run `voldrain recover store --assume-current` if the store was not rolled back",
+            "the control plane has restarted, and if its store was rolled back, later volumes may be on {}; start each, \
+             or run `voldrain recover store --assume-current` if the store was not rolled back",
             cluster.abbreviate_node_names(iter_silent_nodes(cluster))
         )
     })
+}
+
+fn describe_hidden_names(cluster: &ClusterState) -> Option<String> {
+    Some(format!("no volume is created or attached, because {}", describe_hidden_records(cluster)?))
+}
+
+/// Refuses a command that relies on the absence of a volume, a host or an attachment.
+pub fn check_no_hidden_records(cluster: &ClusterState) -> Result<(), ApiError> {
+    let Some(cause) = describe_hidden_records(cluster) else { return Ok(()) };
+    Err(ApiError::new(ErrorKind::Unavailable, format!("the command is refused, because {cause}")))
+}
+
+/// Refuses a change of a volume that waits. Its record would then outrank the one of a lost history.
+pub fn check_volume_witnessed(cluster: &ClusterState, id: VolumeId) -> Result<(), ApiError> {
+    let volume = &cluster.volumes[&id];
+    if !cluster.is_awaiting_witnesses(volume) {
+        return Ok(());
+    }
+    let (name, cause) = (&volume.get_record().name, describe_missing_witnesses(cluster, volume));
+    Err(ApiError::new(ErrorKind::Unavailable, format!("volume {name} cannot change now: {cause}")))
 }
 
 /// Refuses a new volume or attachment while a lost history may have used its name or namespace identifier on the absent

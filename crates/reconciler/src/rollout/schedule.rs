@@ -334,6 +334,7 @@ fn check_wave_can_retire(cluster: &ClusterState, nodes: &[NodeId]) -> Result<(),
                 | BlockerCause::NoDestination
                 | BlockerCause::NoDeltaNode
                 | BlockerCause::EphemeralDisk(_)
+                | BlockerCause::ReplicasDiffer
         )
     });
     if blockers.is_empty() {

@@ -106,7 +106,7 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
         BlockerCause::WaitingForNode(node) => {
             ("waiting-for-node", describe_awaited_node(&cluster.nodes[&node]))
         }
-        BlockerCause::Pending => {
+        BlockerCause::Pending | BlockerCause::ReplicasDiffer => {
             let cause = describe_volume(cluster, volume);
             ("pending", cause.unwrap_or_else(|| format!("see `voldrain describe volume {}`", record.name)))
         }
@@ -172,8 +172,9 @@ fn describe_volume_state(cluster: &ClusterState, volume: &Volume) -> Option<Stri
     }
     if volume.health == VolumeHealth::Degraded && volume.stored.mismatched_block_count > 0 {
         return Some(format!(
-            "{} blocks differ between its replicas; hosts read those of the target. To keep these, run `voldrain set \
-             volume` with `--replicas 1` and then with the former count, and `voldrain verify`",
+            "{} blocks differ between its replicas; hosts read those of the target, which does not move until a \
+             comparison finds none. To keep these, uncordon its node, run `voldrain set volume` \
+             with `--replicas 1` and then with the former count, and `voldrain verify`",
             volume.stored.mismatched_block_count
         ));
     }

@@ -548,17 +548,28 @@ fn wait_names_an_offline_node_whose_stream_stays_open_without_a_report() {
 
 #[test]
 fn no_volume_is_attached_after_a_cold_start_until_the_nodes_are_known_to_have_kept_running() {
-    for (running_nodes, restarted_nodes) in [(0..0, 0..0), (0..0, 3..6), (0..3, 0..0)] {
-        let mut model = create_cluster(6);
+    for (node_count, running_nodes, restarted_nodes, is_refused) in [
+        (6, 0..0, 0..0, true),
+        (6, 0..0, 3..6, true),
+        (6, 0..2, 0..0, true),
+        (6, 0..4, 0..0, false),
+        (3, 0..0, 0..2, true),
+        (3, 0..2, 0..0, false),
+    ] {
+        let mut model = create_cluster(node_count);
+        model.create_volumes(vec![api::VolumeSpec { hosts: Vec::new(), ..build_spec("single", &[0]) }]);
         model.run_for(Duration::from_secs(1));
-        kill_nodes(&mut model, running_nodes.end..6);
+        kill_nodes(&mut model, running_nodes.end..node_count);
         model.start_cold_controller(&[]);
         restart_nodes(&mut model, restarted_nodes);
         model.run_for(Duration::from_secs(10));
-        let hosts = vec![get_host_nqn(1)];
-        let spec = api::VolumeSpec { hosts, shared: Some(true), ..build_spec("volume", &[]) };
+        let spec = api::VolumeSpec { hosts: vec![get_host_nqn(1)], ..build_spec("single", &[]) };
         let error_kind = model.apply(vec![spec]).err().map(|error| error.kind);
-        assert_eq!(error_kind, running_nodes.is_empty().then_some(ErrorKind::Unavailable));
+        assert_eq!(
+            error_kind,
+            is_refused.then_some(ErrorKind::Unavailable),
+            "{node_count} {running_nodes:?}"
+        );
     }
 }
 
@@ -591,7 +602,7 @@ fn first_volume_needs_a_quorum_that_includes_the_lost_nodes() {
 #[test]
 fn first_volume_is_created_after_a_restart_of_the_controller_or_of_most_nodes() {
     for (node_count, running_count, has_lost_power) in
-        [(3, 3, true), (6, 5, true), (4, 3, false), (6, 3, false)]
+        [(3, 3, true), (6, 5, true), (4, 3, false), (6, 4, false)]
     {
         let mut model = Model::new(node_count, node_count);
         kill_nodes(&mut model, if has_lost_power { 0 } else { running_count }..node_count);

@@ -5,6 +5,7 @@ mod access;
 mod blockers;
 mod certificates;
 mod cold_start;
+mod cold_start_guards;
 mod commands;
 mod deletions;
 mod disks;

@@ -251,6 +251,33 @@ fn scheduled_verification_that_finds_a_mismatch_degrades_the_volume_across_elect
 }
 
 #[test]
+fn target_stays_while_its_replicas_differ() {
+    let config = Config { verify_interval: Duration::from_secs(20), ..Config::default() };
+    let mut model = Model::with_config(3, 3, config);
+    model.create_volume(&[0, 1, 2]);
+    let finish_comparison = |model: &mut Model, mismatched_block_count| {
+        model.wait_until("a comparison", |model| !model.verify_requests.is_empty());
+        let (_, request_id) = model.verify_requests.pop().unwrap();
+        let compared_replicas = model.nodes.iter().flat_map(|node| node.replicas.keys().copied()).collect();
+        let report = VerifyReport { compared_replicas, mismatched_block_count, ..Default::default() };
+        model.send_message(0, NodeMessage::VerifyFinished { request_id, result: Ok(report) });
+        model.run_for(Duration::from_secs(1));
+    };
+    finish_comparison(&mut model, 1);
+    let request = api::MoveRequest { to: get_name(2) };
+    let result = model.execute(Command::Move { volume: "volume".into(), request });
+    assert!(result.expect_err("the target moves").message.contains("blocks differ"));
+    model.drain(&[0], "patch", true);
+    model.restart_controller();
+    model.run_for(Duration::from_secs(10));
+    assert_eq!(model.get_volume().target_node, "node-0");
+    let blockers = format!("{:?}", model.core.get_drain(&get_name(0)).unwrap().blockers);
+    assert!(blockers.contains("blocks differ") && blockers.contains("uncordon"), "{blockers}");
+    finish_comparison(&mut model, 0);
+    model.wait_for_state(&[0], NodeState::Retired);
+}
+
+#[test]
 fn volume_of_release_0_2_0_is_compared_soon_after_the_upgrade() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);

@@ -30,7 +30,7 @@ impl Model {
         indexes.for_each(|index| self.change_node(index, |node| node.frozen_since = Some(now)));
     }
 
-    fn add_node(&mut self) {
+    pub fn add_node(&mut self) {
         let index = self.nodes.len();
         self.nodes.push(ModelNode::default());
         self.nodes[index].name = get_name(index);
