@@ -96,7 +96,10 @@ impl LocalCluster {
             cluster.layout.write_files()?;
             cluster.write_state_file()?;
             prepare(&cluster)?;
-            cluster.start_all().await
+            cluster.start_all().await?;
+            let nodes = cluster.layout.daemons.iter().filter(|daemon| daemon.kind == DaemonKind::Node);
+            let names = nodes.map(|node| node.name.clone()).collect();
+            readiness::wait_for_witnesses(&cluster.create_client()?, names).await
         };
         if let Err(error) = result.await {
             return Err(match cluster.remove() {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tokio::net::TcpStream;
-use voldrain_api::{Client, Node, NodeQuery, RefusedDisk};
+use voldrain_api::{Client, Condition, Node, NodeQuery, RefusedDisk};
 
 use crate::Daemon;
 use crate::process::Process;
@@ -14,6 +14,8 @@ use crate::process::Process;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The leader makes a node that has reported a witness at its next periodic check, which is at most this far away.
+const WITNESS_UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The run identifiers of the online nodes, by name.
 pub(crate) type NodeRuns = HashMap<String, String>;
@@ -73,6 +75,18 @@ pub(crate) async fn wait_until_online(
         let condition = format!("{} to come online (see {})", node.name, node.get_log_path().display());
         wait_before_retry(&pending_nodes, start, &condition).await?;
     }
+}
+
+/// Waits until the `nodes` of a new cluster are witnesses. With fewer, one absent node holds its volumes after a cold start.
+pub(crate) async fn wait_for_witnesses(client: &Client, nodes: Vec<String>) -> Result<()> {
+    let result = client.wait_until(&Condition::NodesInSync { nodes }, START_TIMEOUT).await?;
+    let count = result.remaining_count;
+    ensure!(
+        result.satisfied,
+        "timed out after {START_TIMEOUT:?} waiting for the first report of {count} nodes"
+    );
+    tokio::time::sleep(WITNESS_UPDATE_INTERVAL).await;
+    Ok(())
 }
 
 /// Whether the log of the daemon's latest run has `text`, which tells its refusal from that of an earlier
