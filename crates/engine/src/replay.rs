@@ -267,7 +267,8 @@ impl Replayer<'_> {
         header: &FrameHeader,
         DecodedRecord { replica, action, source }: DecodedRecord,
     ) -> Result<(), StoreError> {
-        self.changed_replicas.insert(replica);
+        // A mark changes no block, so a damaged replica can still be restored with its file.
+        self.changed_replicas.extend((!matches!(action, Action::MarkLostRecords)).then_some(replica));
         if matches!(source, DataSource::Damaged(_)) {
             let file_name = FILE_NAMES[self.next.get_file_index()];
             self.store.damage.push(format!(

@@ -169,12 +169,9 @@ impl ReplicaStore for Store {
     fn mark_lost_frames(&mut self, _: DiskKey, frame_end: u64) -> bool {
         let has_lost_frames = self.context.log.recovered_frame_end < frame_end;
         self.context.log.has_missed_position |= has_lost_frames;
-        // A logged change would keep a damaged replica from being restored with its file.
         for id in self.list_replicas().into_iter().filter(|_| has_lost_frames) {
-            if !self.is_damaged(id) {
-                let index = self.generate_index();
-                log_action(&mut self.context, id, Some(index), &Action::MarkLostRecords, DataSource::Logged);
-            }
+            let index = self.generate_index();
+            log_action(&mut self.context, id, Some(index), &Action::MarkLostRecords, DataSource::Logged);
         }
         has_lost_frames
     }

@@ -547,6 +547,29 @@ fn image_with_a_damaged_tail_lacks_its_position_after_repeated_starts() {
 }
 
 #[test]
+fn damaged_replica_of_an_image_keeps_its_mark_after_its_container_is_put_back() {
+    for has_checkpoint in [false, true] {
+        let (disk, store, BlockLocation { data: FileLocation { file_name: name, .. }, .. }) =
+            create_checkpointed_store();
+        stop_store(store);
+        let intact_disk = disk.clone_disk();
+        remove_file(&disk, &name);
+        let mut store = open_store(&disk);
+        assert!(store.mark_lost_frames(Default::default(), u64::MAX) && store.is_damaged(REPLICA));
+        assert!(store.get_state(REPLICA).unwrap().has_lost_records, "the damaged replica has no mark");
+        store.run_requests();
+        if has_checkpoint {
+            write_checkpoint(&mut store);
+        }
+        drop(reopen_after_power_loss(&disk, store));
+        copy_file(&intact_disk, &name, &disk, &name);
+        let mut store = open_store(&disk);
+        assert!(store.get_state(REPLICA).unwrap().has_lost_records && !store.is_damaged(REPLICA));
+        assert!(read_blocks(&mut store, REPLICA, 0..1).is_ok());
+    }
+}
+
+#[test]
 fn corrupt_block_of_a_committed_damaged_tail_is_still_lost_after_a_crash() {
     let (disk, mut store) = create_store(1);
     append_operation(&mut store, REPLICA, build_write(0, 64, 8));
