@@ -8,7 +8,7 @@
 //! storage has failed still answers, and a disk that is declared lost counts like one that returns empty.
 
 use voldrain_storage::{Operation, ReplicaState};
-use voldrain_types::{Member, ReplicaId, TargetPhase};
+use voldrain_types::{ReplicaId, TargetPhase};
 
 use super::log::Log;
 use super::member::{MemberState, SessionState};
@@ -107,8 +107,9 @@ impl Target {
         // Only a single-replica volume trusts a restarted replica alone, if it has reached `min_position`.
         let is_conclusive = if have_all_answered {
             let is_comparable = candidate_count >= 2 || self.record.replica_count == 1;
+            // A full comparison also has the logs of other members, which may lack acknowledged writes.
             usable_logs.any(|summary| is_comparable || summary.is_trusted)
-                && !self.awaits_unreadable_log(&logs)
+                && logs.iter().any(|(member, summary)| member.role.is_required() && is_usable(summary))
                 || !self.record.is_initialized()
         } else {
             !self.record.requires_full_comparison() && usable_logs.any(|summary| summary.is_trusted)
@@ -127,14 +128,6 @@ impl Target {
         let log =
             Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
         self.adopt_log(env, log);
-    }
-
-    /// Whether a log that could not be read may hold acknowledged writes that all of `logs` lack. A full comparison
-    /// would otherwise continue from a member that is not required, and discard those writes once the disk works.
-    fn awaits_unreadable_log(&self, logs: &[(&Member, &LogSummary)]) -> bool {
-        let mut required = self.members.iter().filter(|member| member.record.role.is_required());
-        required.any(|member| member.failed_log.as_ref().is_some_and(|summary| summary.has_gaps))
-            && !logs.iter().any(|(member, summary)| member.role.is_required() && is_usable(summary))
     }
 
     fn adopt_log(&mut self, env: &mut TargetEnv, log: Log) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use voldrain_api::{DiskAction, DiskRequest};
 use voldrain_history::Operation;
-use voldrain_sim::{Failure, Settings, World};
+use voldrain_sim::{Failure, Machine, Settings, World};
 
 use crate::script::*;
 
@@ -86,6 +86,19 @@ fn images_of_all_members_are_not_served() -> Outcome {
 }
 
 #[test]
+fn stale_replica_does_not_vouch_for_images_after_a_restore_of_the_store() -> Outcome {
+    let mut world = start_world(create_settings(0))?;
+    world.kill_node(2);
+    write_blocks(&mut world, 0..1)?;
+    wait_for_role(&mut world, 2, voldrain_types::Role::Stale)?;
+    world.back_up_store();
+    restore_images(&mut world, &[0, 1])?;
+    world.restore_store(voldrain_sim::RestoreKind::Detected);
+    (0..3).for_each(|node| world.start_node(node));
+    check_image_waits(&mut world)
+}
+
+#[test]
 fn image_is_still_recognized_after_its_node_has_served_other_volumes_and_restarted() -> Outcome {
     let mut world = World::new(create_settings(0));
     world.create_volumes(&[create_shape(&[0]), create_shape(&[0, 1, 2])])?;
@@ -149,6 +162,49 @@ fn image_of_a_single_replica_waits_for_the_latest_disk_or_an_operator() -> Outco
         world.check_recovery()?;
     }
     Ok(())
+}
+
+/// Returns a world whose single replica starts on an image from a time without a leader. Its peers, which have its
+/// position, reach the leader 1 s after it does.
+fn restore_image_before_peers_report() -> Result<World, Failure> {
+    let mut world = World::new(create_settings(0));
+    world.create_volumes(&[create_shape(&[0])])?;
+    write_blocks(&mut world, 0..8)?;
+    world.run_for(seconds(2))?;
+    for node in (0..6).map(Machine::Node) {
+        world.block_traffic(node, Machine::Controller(0));
+        world.block_traffic(Machine::Controller(0), node);
+    }
+    world.reset_connections(Machine::Controller(0));
+    world.copy_disk(0);
+    write_blocks(&mut world, 0..8)?;
+    world.run_for(seconds(2))?;
+    world.cut_power(0);
+    world.restore_disk_image(0);
+    world.unblock_traffic(Machine::Node(0), Machine::Controller(0));
+    world.start_node(0);
+    world.run_for(seconds(1))?;
+    world.heal_network();
+    Ok(world)
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "was committed from epochs")]
+fn image_that_reaches_the_leader_before_its_peers_is_not_served() {
+    check_image_waits(&mut restore_image_before_peers_report().unwrap()).unwrap();
+}
+
+#[test]
+fn images_that_rejoin_before_their_peers_after_a_restore_of_the_store_are_not_served() -> Outcome {
+    (0..10).try_for_each(|seed| {
+        let mut world = start_world(create_settings(seed))?;
+        world.back_up_store();
+        restore_images(&mut world, &[0, 1, 2])?;
+        world.restore_store(voldrain_sim::RestoreKind::Detected);
+        (0..3).for_each(|node| world.start_node(node));
+        check_image_waits(&mut world)
+    })
 }
 
 #[test]
