@@ -17,4 +17,7 @@ That compares the clocks of the API server and the controller, whose difference 
 
 **Cost.** After an abort, an outdated pod that cannot start stays until you delete it or upgrade again.
 
+**Open.** A working pod that is younger than the paused rollout still gets a second bad revision when it stops (`recheck19-recreated-pod-gets-second-bad-revision`, found by a model that tested the fix).
+Protecting every pod that has been ready was not tried. `rollout_protects_a_later_pod_that_has_been_ready` is expected to fail.
+
 **Tests.** The rig's `rollback`, and `rollout_protects_only_the_pods_from_before_its_start_whatever_their_status`.

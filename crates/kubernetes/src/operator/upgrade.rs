@@ -268,23 +268,46 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn rollout_protects_only_the_pods_from_before_its_start_whatever_their_status() {
-        // It started at 00:01:00.
-        let rollout = from_value(json!({
+    /// It started at 00:01:00.
+    fn create_paused_rollout() -> Rollout {
+        let rollout = json!({
             "label": "helm-upgrade-2-a", "state": "paused", "wave_size": 1, "wave": 1, "blockers": [],
             "started_at_ms": 60_000, "nodes": [{ "name": "node-1", "phase": "pending" }],
-        }));
-        let rollout = rollout.unwrap();
+        });
+        from_value(rollout).unwrap()
+    }
+
+    fn create_waiting_pod(created_at: &str, unready_at: &str, reason: &str) -> Pod {
+        let pod = json!({
+            "metadata": { "creationTimestamp": format!("1970-01-01T{created_at}Z") },
+            "spec": { "nodeName": "node-1" },
+            "status": {
+                "conditions": [{ "type": "Ready", "status": "False", "lastTransitionTime": format!("1970-01-01T{unready_at}Z") }],
+                "containerStatuses": [{ "name": "node", "state": { "waiting": { "reason": reason } } }],
+            },
+        });
+        from_value(pod).unwrap()
+    }
+
+    #[test]
+    fn rollout_protects_only_the_pods_from_before_its_start_whatever_their_status() {
         for reason in ["CrashLoopBackOff", "PodInitializing"] {
-            for (created_at, expected) in [("1970-01-01T00:00:59Z", true), ("1970-01-01T00:01:01Z", false)] {
-                let pod = from_value(json!({
-                    "metadata": { "creationTimestamp": created_at },
-                    "spec": { "nodeName": "node-1" },
-                    "status": { "containerStatuses": [{ "name": "node", "state": { "waiting": { "reason": reason } } }] },
-                }));
-                assert_eq!(is_restart_pending(&rollout, &pod.unwrap()), expected, "{reason}, {created_at}");
+            for (created_at, expected) in [("00:00:59", true), ("00:01:01", false)] {
+                let pod = create_waiting_pod(created_at, created_at, reason);
+                assert_eq!(
+                    is_restart_pending(&create_paused_rollout(), &pod),
+                    expected,
+                    "{reason}, {created_at}"
+                );
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "a pod that has been ready gets the newest revision")]
+    fn rollout_protects_a_later_pod_that_has_been_ready() {
+        let pod = create_waiting_pod("00:02:00", "01:00:00", "CrashLoopBackOff");
+        let is_protected = is_restart_pending(&create_paused_rollout(), &pod);
+        assert!(is_protected, "a pod that has been ready gets the newest revision");
     }
 }
