@@ -8,6 +8,7 @@ use super::{Accepted, PendingReply, Reply, accept_deletion};
 use crate::disks::loss::DiskLoss;
 use crate::disks::replacement::check_not_reconnecting;
 use crate::drain::{LabelKind, add_label, remove_label};
+use crate::rollback::cold_start::check_volume_witnessed;
 use crate::rollback::witnesses::describe_deletion_risk;
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_nodes, find_nodes_to_label, validate_label, validate_reason};
@@ -104,6 +105,11 @@ pub fn delete_node(
     let id = cluster.index.node_names.get(name).copied();
     if let Some(id) = id {
         check_removable(cluster, id, force)?;
+        cluster.nodes[&id]
+            .index
+            .volumes
+            .iter()
+            .try_for_each(|volume| check_volume_witnessed(cluster, *volume))?;
         cluster.record_abandoned_inventory(id);
         for volume in cluster.nodes[&id].index.volumes.clone() {
             if cluster.is_unconfirmed(volume) {

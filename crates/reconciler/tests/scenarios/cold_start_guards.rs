@@ -5,7 +5,7 @@ use std::time::Duration;
 use voldrain_api::{self as api, ErrorKind, NodeState};
 use voldrain_reconciler::Command;
 
-use crate::cold_start::{REMEDY, create_cluster};
+use crate::cold_start::{REMEDY, build_replacement, create_cluster};
 use crate::model::Model;
 use crate::operator::*;
 use crate::saved_records::{kill_nodes, restart_nodes};
@@ -107,4 +107,19 @@ fn one_node_that_is_no_evidence_does_not_end_the_refusal_of_attachments() {
         let error = model.apply(vec![spec]).expect_err(first_node);
         assert!(error.message.contains("the control plane has restarted"), "{first_node}: {error}");
     }
+}
+
+#[test]
+fn lost_node_with_a_stale_replica_of_a_waiting_volume_is_not_deleted() {
+    let mut model = create_cluster(3);
+    model.kill_node(1);
+    model.run_for(Duration::from_secs(40));
+    model.execute(build_replacement(1)).unwrap();
+    // Without a spare node, the stale member stays in the record.
+    model.restart_on_store(model.store.clone(), &[], &[]);
+    let deletion = Command::RemoveNode { node: get_name(1), force: true };
+    assert_refusal(&mut model, deletion.clone());
+    restart_nodes(&mut model, [0, 2]);
+    model.wait_until("the volume serves", |model| model.get_volume().ready);
+    model.execute(deletion).unwrap();
 }
