@@ -48,6 +48,7 @@ A resync from an older release [is not compared either](bug-misplaced-block-cert
 **Salvage.** A salvage took each member's blocks in turn, and the last copy of a stamp won, so it spread a misplaced block. Its members may have used one stamp for different writes, so a difference alone is no evidence.
 A difference with the same stamp and the same CRC-32C is. A reply that may have weak checksums now waits until the other members have confirmed its blocks. A block that two others outvote is left out. Any other disputed block is
 installed as corrupt, with the next stamp, because that must replace the target's own copy. Leaving it out instead would spread a block that is misplaced on the target. A salvage reads such data, and all data of an older release, at least twice.
+The first version asked each voter for all stamps, so a small delta on an older release made the target read the whole volume (`recheck19-salvage-reads-whole-volume-for-old-delta`, by a model that rechecked this fix). A vote now covers only the stamps of the unconfirmed blocks (`comparison_of_a_delta_of_an_older_release_reads_no_earlier_block`).
 
 **Cost.** The first `verify` rewrites the data of 0.2.0, at background priority. Until then a copy of it reads two sources, one range at a time,
 and every read takes two replicas. In one run of a debug build on tmpfs, with 16 reads of 4 KiB in flight, the median was 0.80 ms before `verify` and 0.48 ms after it. Three tagged fields in scans and log summaries.

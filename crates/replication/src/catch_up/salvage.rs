@@ -77,10 +77,14 @@ impl Salvage {
         // If the source or the voter has left the record, the comparison starts again.
         let is_same_source = self.cursor == Some((source.replica, first_block));
         let vote = self.pending_vote.as_ref().filter(|_| is_same_source).and_then(|(voter, votes)| {
-            Some((record.members.iter().find(|member| member.replica == *voter)?, votes.get_end_block()))
+            Some((
+                record.members.iter().find(|member| member.replica == *voter)?,
+                votes.get_end_block(),
+                votes.build_scan_mode()?,
+            ))
         });
         self.pending_vote.take_if(|_| vote.is_none());
-        let (member, end_block) = vote.unwrap_or((source, ALL_BLOCKS.end));
+        let (member, end_block, mode) = vote.unwrap_or((source, ALL_BLOCKS.end, mode));
         let scan = ScanRequest {
             blocks: first_block..end_block,
             mode,

@@ -4,7 +4,7 @@
 //! disputes a block, because a misplaced block passes no other checksum than that of the original.
 
 use crc_fast::crc32_iscsi;
-use voldrain_storage::{Extent, ExtentContent, ScanResult};
+use voldrain_storage::{Extent, ExtentContent, ScanMode, ScanResult};
 use voldrain_types::{BLOCK_SIZE, Member, ReplicaId, SequenceNumber, VolumeRecord};
 
 use super::votes::{find_write, iter_data_blocks, truncate_result};
@@ -23,6 +23,14 @@ impl SalvageVotes {
 
     pub fn get_end_block(&self) -> u64 {
         self.result.next_block
+    }
+
+    /// Selects only the stamps that lack a vote, because a voter may have far more blocks than a delta in the same range.
+    pub fn build_scan_mode(&self) -> Option<ScanMode> {
+        let unconfirmed = self.result.extents.iter().filter(|extent| !self.is_confirmed(extent));
+        let stamps = Vec::from_iter(unconfirmed.map(|extent| extent.stamp));
+        let after = SequenceNumber(stamps.iter().min()?.0.saturating_sub(1));
+        Some(ScanMode::Changes { after, through: *stamps.iter().max()? })
     }
 
     fn iter_copies(&self, block: u64, stamp: SequenceNumber) -> impl Iterator<Item = &[u8]> {

@@ -526,3 +526,35 @@ fn two_members_that_have_copied_different_lost_blocks_do_not_wait_for_each_other
     let conditions = [1, 2].map(|node| cluster.get_replica_status(node).condition);
     assert_eq!(conditions, [ReplicaCondition::Trusted; 2]);
 }
+
+#[test]
+fn comparison_of_a_delta_of_an_older_release_reads_no_earlier_block() {
+    let mut cluster = Cluster::start();
+    cluster.store_blocks(0..1024);
+    cluster.set_role(2, Role::Stale);
+    let state = cluster.replicators[2].get_store().get_state(ReplicaId(2)).unwrap();
+    let (start, lineage) = (state.committed, state.lineage.clone());
+    let (mut store, replica) = (open_store(&MemoryDisk::new(1)), ReplicaId(1));
+    store.create_replica(replica, VolumeId(0));
+    store.submit_record(replica, Record::Skip { to: start, delta_start: Some(start), lineage });
+    let data = Bytes::from(vec![8; BLOCK_SIZE]);
+    for first_block in [0, 1023] {
+        let sequence = store.get_state(replica).unwrap().committed.sequence.next();
+        let operation = Operation::Write { first_block, data: data.clone() };
+        let entry = Entry { position: Position { sequence, ..start }, operation };
+        store.submit_record(replica, Record::Append { entry, committed: sequence });
+    }
+    cluster.replicators[1] = start_replicator(1, build_config(), store);
+    cluster.records[0].members[1].kind = MemberKind::Delta { start: Some(start) };
+    cluster.records[0].members.remove(0);
+    cluster.has_old_sources = true;
+    let count_bytes = |cluster: &Cluster| cluster.replicators[2].get_store().get_activity().transferred_bytes;
+    let previous_bytes = count_bytes(&cluster);
+    cluster.salvage_volume(2);
+    let transferred_bytes = count_bytes(&cluster) - previous_bytes;
+    assert!(
+        transferred_bytes < 256 * BLOCK_SIZE as u64,
+        "the target has transferred {transferred_bytes} bytes"
+    );
+    assert!(cluster.run_request(build_read(1023..1024)) == Some(Ok(data)));
+}
