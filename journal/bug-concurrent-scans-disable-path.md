@@ -15,6 +15,6 @@ A scan of the standby's controller changed nothing, and one of the target's ende
 
 **Fix.** A node requests one more scan 1 s after the latest namespace that Linux has added through it. By then all paths have one size, so that scan disables none. The agent could have done it, but hosts without one need it too.
 
-**Cost.** A node cannot tell a new path from a reconnected one, so each connection gets that scan too. A scan waits for the requests in flight on its node. A disabled path stays so for that second, and for good on a node of an older release.
+**Cost.** A node cannot tell a new path from a reconnected one, so each connection gets that scan too. A scan waits for the requests in flight on its node: on Linux 6.1 beside three rate-limited volumes, a second attachment took 25 s instead of 14 s (two runs each), and 1 s on 6.12. A disabled path stays so for that second, and for good on a node of an older release.
 
 **Tests.** `linux_scans_once_more_after_it_has_added_namespaces`. The probe depends on the kernel's build, so no test uses it.
