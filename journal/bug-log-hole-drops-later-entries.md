@@ -12,9 +12,11 @@ An ordinary skip commits a damaged tail, so it now stops before a placeholder, w
 
 **A lost creation.** The same model read that a hole with a replica's creation drops all its logged writes. Only that record names the volume. The replay now creates the replica with volume 0, which no volume has, and its assignment supplies the right one. Any deletion order for that replica deletes it. Without either, it is an orphan.
 
+That replica lost the start of a delta, because a skip after a hole was dropped, so it copied the whole volume while writes waited (`recheck19-delta-with-lost-creation-copies-volume`, by a model that rechecked this fix). An empty replica now takes such a skip. If the hole held the skip itself, the delta still copies everything, as it did before: the target's next skip would have to turn a replica with entries into a delta, and there was no time to try that. `delta_whose_start_is_in_a_corrupt_log_frame_copies_no_earlier_write` is expected to fail.
+
 **Open.** Uncommitted entries are still dropped in two cases. If the hole held the first entry of their epoch, the epochs of the lost positions are unknown, and so is whether the hole truncated the tail: a later commit in that epoch would prove discarded entries.
 A second hole may have truncated the entries between the two, and their blocks may have been reused. Keeping either needs a stored list of entries outside the tail, which is a change of format.
 
 **Cost.** None. No record, field or tag is new. Earlier builds never stored a write without data, or volume 0.
 
-**Tests.** In `engine/tests/store/corruption.rs`, the tests with `corrupt_log_frame` in their names, of which that of an epoch's start is expected to fail, and `replication/tests/replicators/log_holes.rs`.
+**Tests.** In `engine/tests/store/corruption.rs`, the tests with `corrupt_log_frame` in their names, of which those of an epoch's and a delta's start are expected to fail, and `replication/tests/replicators/log_holes.rs`.

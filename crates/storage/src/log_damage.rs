@@ -75,6 +75,13 @@ impl LogDamage {
                 self.replicas.remove(&replica);
                 vec![Record::ClearLostRecords, Record::Append { entry, committed }]
             }
+            // Only the first skip of a replica makes it a delta, and its gaps cover whatever the hole held.
+            (_, record @ Record::Skip { delta_start: Some(_), .. })
+                if state.get_last_position().sequence.0 == 0 =>
+            {
+                *progress = Progress::Reconnected;
+                vec![record]
+            }
             (Progress::Disconnected { entries, .. }, Record::Append { entry, committed }) => {
                 entries.push(entry);
                 progress.reconnect(state, committed)

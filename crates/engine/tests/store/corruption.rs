@@ -527,6 +527,34 @@ fn entry_of_a_replica_whose_creation_is_in_a_corrupt_log_frame_is_kept_for_a_sal
     assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(1, 1)));
 }
 
+/// Returns the gaps of a delta that starts at 9, after the loss of the frame in block `lost_block` of the log.
+fn list_delta_gaps_after_hole(lost_block: u64) -> Vec<Gap> {
+    let (disk, mut store) = create_store(1);
+    let to = voldrain_types::Position { epoch: voldrain_types::Epoch(1), sequence: SequenceNumber(9) };
+    store.submit_record(REPLICA, Record::Skip { to, delta_start: Some(to), lineage: Default::default() });
+    store.run_requests();
+    commit_write(&mut store, REPLICA, 0, 1);
+    store.run_requests();
+    drop(store);
+    overwrite_file(&disk, "journal-0", lost_block * 4096 + 30, &[0xff; 4]);
+    let store = open_store(&disk);
+    let state = store.get_state(REPLICA).unwrap();
+    assert_eq!(state.committed.sequence.0, 10);
+    state.gaps.clone()
+}
+
+#[test]
+fn delta_whose_creation_is_in_a_corrupt_log_frame_copies_no_earlier_write() {
+    assert_eq!(list_delta_gaps_after_hole(1), []);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the delta copies the whole volume")]
+fn delta_whose_start_is_in_a_corrupt_log_frame_copies_no_earlier_write() {
+    assert_eq!(list_delta_gaps_after_hole(2), [], "the delta copies the whole volume");
+}
+
 #[test]
 fn image_with_a_damaged_tail_lacks_its_position_after_repeated_starts() {
     let (disk, mut store) = create_store(1);
