@@ -6,8 +6,10 @@
 
 **Fix.** That epoch needs a usable log of a required member, as every other epoch does. This replaces the guard, and also covers required members that are empty or lost.
 
+A model that rechecked it found that an outdated record, or the adoption of an orphan, makes the stale replica a required one (`recheck21-old-record-makes-stale-replica-vouch`, `recheck21-adopted-orphan-vouches-for-images`). So that epoch also waits if `min_copies` required members are incomplete, because they alone may have acknowledged a write.
+
 **Rejected.** Accepting a stale log that is ahead of the required ones. Images from before it fell behind are behind it too.
 
-**Cost.** If the newest record is lost too, and only a member that the restored record does not require has a complete log, the volume waits for `recover volume`.
+**Cost.** If the newest record is lost too, and only a member that the restored record does not require has a complete log, the volume waits for `recover volume`. So it does after a restore beside `min_copies` incomplete required members, even if another has every write.
 
-**Test.** `stale_replica_does_not_vouch_for_images_after_a_restore_of_the_store`.
+**Tests.** `stale_replica_does_not_vouch_for_images_after_a_restore_of_the_store` and `replica_that_became_stale_after_the_backup_does_not_vouch_for_images`.

@@ -8,7 +8,7 @@
 //! storage has failed still answers, and a disk that is declared lost counts like one that returns empty.
 
 use voldrain_storage::{Operation, ReplicaState};
-use voldrain_types::{ReplicaId, TargetPhase};
+use voldrain_types::{Member, ReplicaId, TargetPhase};
 
 use super::log::Log;
 use super::member::{MemberState, SessionState};
@@ -110,6 +110,7 @@ impl Target {
             // A full comparison also has the logs of other members, which may lack acknowledged writes.
             usable_logs.any(|summary| is_comparable || summary.is_trusted)
                 && logs.iter().any(|(member, summary)| member.role.is_required() && is_usable(summary))
+                && !self.may_lack_every_copy(&logs)
                 || !self.record.is_initialized()
         } else {
             !self.record.requires_full_comparison() && usable_logs.any(|summary| summary.is_trusted)
@@ -128,6 +129,14 @@ impl Target {
         let log =
             Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
         self.adopt_log(env, log);
+    }
+
+    /// Whether so many required members are incomplete that only they may have had some write. The record of a full
+    /// comparison may be outdated, and require another member that was dropped before that write.
+    fn may_lack_every_copy(&self, logs: &[(&Member, &LogSummary)]) -> bool {
+        let incomplete =
+            logs.iter().filter(|(member, summary)| member.role.is_required() && summary.has_gaps);
+        self.record.requires_full_comparison() && incomplete.count() >= usize::from(self.record.min_copies)
     }
 
     fn adopt_log(&mut self, env: &mut TargetEnv, log: Log) {

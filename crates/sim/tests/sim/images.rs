@@ -99,6 +99,27 @@ fn stale_replica_does_not_vouch_for_images_after_a_restore_of_the_store() -> Out
 }
 
 #[test]
+fn replica_that_became_stale_after_the_backup_does_not_vouch_for_images() -> Outcome {
+    let mut world = start_world(create_settings(0))?;
+    world.back_up_store();
+    world.run_for(seconds(2))?;
+    (0..2).for_each(|node| world.copy_disk(node));
+    world.kill_node(2);
+    write_blocks(&mut world, 0..8)?;
+    world.run_for(seconds(2))?;
+    (0..2).for_each(|node| world.cut_power(node));
+    (0..2).for_each(|node| world.restore_disk_image(node));
+    world.restore_store(voldrain_sim::RestoreKind::Detected);
+    (0..3).for_each(|node| world.start_node(node));
+    world.run_for(seconds(10))?;
+    check_stall(&mut world, 0, Operation::Read)?;
+    assert!(get_message(&world).contains("voldrain recover volume"), "{}", get_message(&world));
+    world.allow_data_loss();
+    world.recover_volume(0)?;
+    world.check_recovery()
+}
+
+#[test]
 fn image_is_still_recognized_after_its_node_has_served_other_volumes_and_restarted() -> Outcome {
     let mut world = World::new(create_settings(0));
     world.create_volumes(&[create_shape(&[0]), create_shape(&[0, 1, 2])])?;
