@@ -4,7 +4,7 @@
 
 **Cause.** A store is checked once, against the positions in its node's first snapshot. A new process connects sooner than the peers retry.
 
-**After a restore of the store** that order needed no partition, as `core5-comparison-trusts-stale-replica --images` showed in 3 of 4 runs once its own bug was fixed. The leader refuses every node while it collects their records, and dropped the positions in those requests. It now keeps them, at no cost.
+**After a restore of the store** that order needed no partition, as `core5-comparison-trusts-stale-replica --images` showed in 3 of 4 runs once its own bug was fixed. The leader refuses every node while it collects their records, and dropped the positions in those requests. It now keeps them, at no cost. Peers that connect only after that collection are still too late (`recheck21-collection-ends-before-peers-reconnect`, by a model that rechecked this), which is the open case below.
 
 **Open: an attempt failed.** A node that had crashed got its snapshot only once the three peers that keep its positions were in contact, or after 5 s.
 
