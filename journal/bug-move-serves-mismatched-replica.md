@@ -10,6 +10,9 @@
 
 **Cost.** That node is not drained until the operator has followed the volume's message. To keep another replica's blocks, the operator must stop the target's node.
 
+**A regression.** During an evacuation of the target's node, the advised lowering kept a second replica and never ended (`recheck20-mismatch-remedy-stalls-in-evacuation`, by a model that rechecked this fix).
+The message now also says to cancel the evacuation first.
+
 **Not covered.** A failover, or a move for a host without a path, still takes any in-sync replica, as the [known issue](bug-crc-32c-accepts-misplaced-block.md) says. Excluding only the replicas that differ needs
 a field in the comparison's report and in the record.
 

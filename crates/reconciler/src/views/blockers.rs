@@ -173,7 +173,8 @@ fn describe_volume_state(cluster: &ClusterState, volume: &Volume) -> Option<Stri
     if volume.health == VolumeHealth::Degraded && volume.stored.mismatched_block_count > 0 {
         return Some(format!(
             "{} blocks differ between its replicas; hosts read those of the target, which does not move until a \
-             comparison finds none. To keep these, uncordon its node, run `voldrain set volume` \
+             comparison finds none. To keep these, uncordon its node, end any evacuation of that node or disk (`voldrain \
+             evacuate --cancel`), run `voldrain set volume` \
              with `--replicas 1` and then with the former count, and `voldrain verify`",
             volume.stored.mismatched_block_count
         ));

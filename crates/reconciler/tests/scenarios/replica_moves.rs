@@ -273,6 +273,7 @@ fn target_stays_while_its_replicas_differ() {
     assert_eq!(model.get_volume().target_node, "node-0");
     let blockers = format!("{:?}", model.core.get_drain(&get_name(0)).unwrap().blockers);
     assert!(blockers.contains("blocks differ") && blockers.contains("uncordon"), "{blockers}");
+    assert!(blockers.contains("evacuate --cancel"), "{blockers}");
     finish_comparison(&mut model, 0);
     model.wait_for_state(&[0], NodeState::Retired);
 }
