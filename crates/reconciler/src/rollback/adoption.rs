@@ -231,6 +231,10 @@ fn isolate_diverged_replica(cluster: &mut ClusterState, node: NodeId, reported: 
     if member.role.is_required() || record.target_node == node {
         // This history has acknowledged no write, so the most advanced log on any node is the right one.
         let needs_all_nodes = cluster.volumes[&id].stored.needs_all_nodes || cluster.is_unconfirmed(id);
+        // That log may have writes beyond this history's size.
+        if reported.size_bytes > record.size_bytes {
+            cluster.update_volume(id, Priority::Urgent, |record| record.size_bytes = reported.size_bytes);
+        }
         cluster.set_needs_all_nodes(id, needs_all_nodes, Priority::Urgent);
     } else {
         cluster.update_volume(id, Priority::Urgent, |record| {
@@ -261,6 +265,8 @@ fn replace_volume(cluster: &mut ClusterState, saved: StoredVolume, needs_all_nod
     claim_namespaces(cluster, &mut record);
     if let Some(volume) = cluster.volumes.get(&id) {
         record.name = volume.get_record().name.clone();
+        // It may have the size of a diverged record.
+        record.size_bytes = record.size_bytes.max(volume.get_record().size_bytes);
         cluster.update_volume(id, Priority::Urgent, |known| *known = record);
     } else {
         match cluster.index.volume_names.get(&record.name) {

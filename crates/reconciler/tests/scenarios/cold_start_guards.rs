@@ -123,3 +123,39 @@ fn lost_node_with_a_stale_replica_of_a_waiting_volume_is_not_deleted() {
     model.wait_until("the volume serves", |model| model.get_volume().ready);
     model.execute(deletion).unwrap();
 }
+
+/// Runs `command`, rolls one of two members back with the store, and changes the volume before the other starts.
+fn roll_back_command_with_a_member(command: Command) -> api::Volume {
+    let mut model = Model::new(7, 7);
+    model.create_volume(&[5, 6]);
+    // The model compares no logs, and would continue with a delta.
+    model.cordon(&[0, 1, 2, 3, 4], "full");
+    model.run_for(Duration::from_secs(1));
+    let backup = model.store.clone();
+    let inventories = Vec::from_iter(model.nodes[..6].iter().map(|node| node.inventory.clone()));
+    model.execute(command).unwrap();
+    model.run_for(Duration::from_secs(1));
+    // Only the members save that command, but a node of the model keeps each revision that it has seen.
+    inventories.into_iter().enumerate().for_each(|(index, saved)| model.roll_back_inventory(index, saved));
+    model.restart_on_store(backup, &[], &[0, 1, 2, 3, 4, 5]);
+    let request = api::SetVolumeRequest { max_iops: Some(5000), ..Default::default() };
+    // A refusal would be correct too.
+    _ = model.execute(Command::SetVolume { volume: "volume".into(), request });
+    model.start_node(6);
+    model.wait_until("the rollback is detected", |model| model.core.get_summary().store_rollback.is_some());
+    wait_for_recovery(&mut model);
+    model.get_volume()
+}
+
+#[test]
+fn volume_that_awaits_a_comparison_beside_a_rolled_back_member_keeps_its_growth() {
+    assert_eq!(roll_back_command_with_a_member(build_growth(2 * VOLUME_SIZE)).size_bytes, 2 * VOLUME_SIZE);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the detached host is attached again")]
+fn volume_that_awaits_a_comparison_beside_a_rolled_back_member_keeps_its_detach() {
+    let volume = roll_back_command_with_a_member(build_detach(false));
+    assert!(volume.attachments.is_empty(), "the detached host is attached again");
+}
