@@ -4,7 +4,7 @@
 
 **Cause.** A store is checked once, against the positions in its node's first snapshot. A new process connects sooner than the peers retry.
 
-**After a restore of the store** that order needed no partition, as `core5-comparison-trusts-stale-replica --images` showed in 3 of 4 runs once its own bug was fixed. The leader refuses every node while it collects their records, and dropped the positions in those requests. It now keeps them, at no cost. Peers that connect only after that collection are still too late (`recheck21-collection-ends-before-peers-reconnect`, by a model that rechecked this), which is the open case below.
+**After a restore of the store** that order needed no partition, as `core5-comparison-trusts-stale-replica --images` showed in 3 of 4 runs once its own bug was fixed. The leader refuses every node while it collects their records, and dropped the positions in those requests. It now keeps them, at no cost. That collection ended 1 s after the last connection, while running peers were still between TCP retransmissions to a machine that had been off (`recheck21-collection-ends-before-peers-reconnect`, by a model that rechecked this). Unless every known node has connected, it now lasts until the controller has listened for 6 s, as the wait after an election does. That delays a restore beside an absent node by up to 5 s. Later peers are the open case below.
 
 **Open: an attempt failed.** A node that had crashed got its snapshot only once the three peers that keep its positions were in contact, or after 5 s.
 
@@ -17,4 +17,4 @@
 | Check again when a later position arrives | The image has served by then, and its first write supersedes that position |
 | The node asks its peers before it opens its replicas | It needs a new message, and a limit too |
 
-**Tests.** In `crates/sim/tests/sim/images.rs`: `images_that_rejoin_before_their_peers_after_a_restore_of_the_store_are_not_served`. `image_that_reaches_the_leader_before_its_peers_is_not_served` is expected to fail.
+**Tests.** In `crates/sim/tests/sim/images.rs`: `images_that_rejoin_before_their_peers_after_a_restore_of_the_store_are_not_served`. `image_that_reaches_the_leader_before_its_peers_is_not_served` is expected to fail. The reconciler has `restored_leader_that_has_just_started_admits_no_node_while_others_may_still_reconnect`.

@@ -81,6 +81,8 @@ pub(crate) struct RollbackRecovery {
     pub evidence: Option<String>,
     /// A revision, and a time at which it was committed already.
     settling: (StoreRevision, Timestamp),
+    /// Until then a running node may be unable to connect, because this controller has only just started to listen.
+    reconnection_end: Timestamp,
     pub continuity: Continuity,
 }
 
@@ -92,6 +94,7 @@ impl RollbackRecovery {
             phase: Phase::Running,
             evidence: None,
             settling: (revision, cluster.now),
+            reconnection_end: cluster.now + cluster.config.remaining_reconnection_delay,
             continuity: Continuity::default(),
         };
         if is_restored || revision != StoreRevision::default() {
@@ -106,8 +109,7 @@ impl RollbackRecovery {
                 },
             );
         } else if !cluster.volumes.is_empty() {
-            let earliest_end = cluster.now + cluster.config.remaining_reconnection_delay;
-            recovery.phase = Phase::Listening(ConnectionWait::default(), earliest_end);
+            recovery.phase = Phase::Listening(ConnectionWait::default(), recovery.reconnection_end);
         }
         // A store without volumes may have been rolled back to before the first.
         if cluster.config.is_cold_start && !is_restored && !cluster.nodes.is_empty() {
@@ -239,7 +241,13 @@ impl RollbackRecovery {
                 defer_retirements(cluster, false);
                 self.phase = Phase::Running;
             }
-            Phase::Collecting(wait) if wait.has_expired(cluster.now) => self.phase = Phase::Running,
+            Phase::Collecting(wait)
+                if wait.has_expired(cluster.now)
+                    && (cluster.now >= self.reconnection_end
+                        || cluster.nodes.values().all(|node| wait.names.contains(&node.record.name))) =>
+            {
+                self.phase = Phase::Running
+            }
             Phase::Running => {
                 remove_deleted_records(cluster, |_| true);
                 // A rebuild has no node until the first one reports.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use voldrain_reconciler::{NodeRecord, Record, RecordKey};
+use voldrain_reconciler::{Config, NodeRecord, Record, RecordKey};
 use voldrain_types::StorePosition;
 use voldrain_types::control::{NODE_HEARTBEAT_INTERVAL, NodeMessage, NodeStatistics};
 
@@ -65,4 +65,22 @@ fn node_whose_positions_advance_is_admitted_beside_a_store_that_is_slower_than_t
     model.close_stream(1);
     run_busy_nodes(&mut model, Duration::from_secs(6));
     assert!(model.nodes[1].snapshot_run.is_some(), "node-1 has no snapshot");
+}
+
+#[test]
+fn restored_leader_that_has_just_started_admits_no_node_while_others_may_still_reconnect() {
+    let second = Duration::from_secs(1);
+    for has_late_node_connected in [true, false] {
+        let config = Config { remaining_reconnection_delay: 6 * second, ..Config::default() };
+        let mut model = Model::with_config(3, 3, config);
+        model.run_for(second);
+        model.change_node(2, |node| node.is_cut_off = true);
+        model.nodes[0].snapshot_run = None;
+        model.restore_store(&model.store.clone());
+        model.run_for(3 * second);
+        assert!(model.nodes[0].snapshot_run.is_none(), "the snapshot lacks the positions that node-2 has");
+        model.change_node(2, |node| node.is_cut_off = !has_late_node_connected);
+        model.run_for(if has_late_node_connected { 2 * second } else { 4 * second });
+        assert!(model.nodes[0].snapshot_run.is_some(), "node-0 has no snapshot");
+    }
 }
