@@ -475,6 +475,19 @@ fn image_whose_position_only_the_memory_of_a_powerless_cluster_had_is_not_served
     }
 }
 
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "was committed from epochs")]
+fn images_are_not_served_after_a_power_loss_and_a_restore_of_the_store() {
+    let mut world = start_world(create_settings(0)).unwrap();
+    world.back_up_store();
+    restore_images(&mut world, &[0, 1, 2]).unwrap();
+    (3..6).for_each(|node| world.cut_power(node));
+    world.restore_store(voldrain_sim::RestoreKind::Detected);
+    (0..6).for_each(|node| world.start_node(node));
+    check_image_waits(&mut world).unwrap();
+}
+
 #[test]
 fn second_image_that_is_accepted_in_place_of_the_first_is_not_served() -> Outcome {
     let mut world = crash_single_replica(0, Duration::from_millis(200))?;
