@@ -14,6 +14,6 @@
 The message now also says to cancel the evacuation first.
 
 **Not covered.** A failover, or a move for a host without a path, still takes any in-sync replica, as the [known issue](bug-crc-32c-accepts-misplaced-block.md) says. Excluding only the replicas that differ needs
-a field in the comparison's report and in the record.
+a field in the comparison's report and in the record. `failover_serves_no_replica_that_may_differ` is expected to fail.
 
 **Test.** `target_stays_while_its_replicas_differ` failed before.

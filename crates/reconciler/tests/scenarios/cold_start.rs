@@ -589,6 +589,27 @@ fn name_is_not_reused_after_a_rollback_to_a_store_without_volumes() {
     assert!(model.get_volume().ready);
 }
 
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "an empty volume takes the name of one that the store lacks")]
+fn name_is_not_reused_after_a_rollback_to_before_the_absent_nodes_joined() {
+    let mut model = Model::new(3, 3);
+    let backup = model.store.clone();
+    for index in 3..6 {
+        model.nodes.push(ModelNode::default());
+        (model.nodes[index].name, model.nodes[index].failure_domain) =
+            (get_name(index), format!("domain-{index}"));
+        model.start_node(index);
+    }
+    model.run_for(Duration::from_secs(1));
+    kill_nodes(&mut model, 0..3);
+    model.run_for(Duration::from_secs(40));
+    model.create_volume(&[3, 4, 5]);
+    model.restart_on_store(backup, &[], &[0, 1, 2]);
+    let result = model.apply(vec![build_spec("volume", &[])]);
+    assert!(result.is_err(), "an empty volume takes the name of one that the store lacks");
+}
+
 #[test]
 fn first_volume_needs_a_quorum_that_includes_the_lost_nodes() {
     let mut model = Model::with_config(12, 12, Config { rebuild_after: LONG_TIME / 2, ..Default::default() });

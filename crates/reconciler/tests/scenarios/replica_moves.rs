@@ -250,20 +250,36 @@ fn scheduled_verification_that_finds_a_mismatch_degrades_the_volume_across_elect
     }
 }
 
-#[test]
-fn target_stays_while_its_replicas_differ() {
+fn finish_comparison(model: &mut Model, mismatched_block_count: u64) {
+    model.wait_until("a comparison", |model| !model.verify_requests.is_empty());
+    let (_, request_id) = model.verify_requests.pop().unwrap();
+    let compared_replicas = model.nodes.iter().flat_map(|node| node.replicas.keys().copied()).collect();
+    let report = VerifyReport { compared_replicas, mismatched_block_count, ..Default::default() };
+    model.send_message(0, NodeMessage::VerifyFinished { request_id, result: Ok(report) });
+    model.run_for(Duration::from_secs(1));
+}
+
+fn create_mismatched_volume() -> Model {
     let config = Config { verify_interval: Duration::from_secs(20), ..Config::default() };
     let mut model = Model::with_config(3, 3, config);
     model.create_volume(&[0, 1, 2]);
-    let finish_comparison = |model: &mut Model, mismatched_block_count| {
-        model.wait_until("a comparison", |model| !model.verify_requests.is_empty());
-        let (_, request_id) = model.verify_requests.pop().unwrap();
-        let compared_replicas = model.nodes.iter().flat_map(|node| node.replicas.keys().copied()).collect();
-        let report = VerifyReport { compared_replicas, mismatched_block_count, ..Default::default() };
-        model.send_message(0, NodeMessage::VerifyFinished { request_id, result: Ok(report) });
-        model.run_for(Duration::from_secs(1));
-    };
     finish_comparison(&mut model, 1);
+    model
+}
+
+/// See the known issues in README.md. The report does not say which replica differs, so either may.
+#[test]
+#[should_panic(expected = "a failover serves a replica that may differ")]
+fn failover_serves_no_replica_that_may_differ() {
+    let mut model = create_mismatched_volume();
+    model.kill_node(0);
+    model.run_for(Duration::from_secs(10));
+    assert!(!model.get_volume().ready, "a failover serves a replica that may differ");
+}
+
+#[test]
+fn target_stays_while_its_replicas_differ() {
+    let mut model = create_mismatched_volume();
     let request = api::MoveRequest { to: get_name(2) };
     let result = model.execute(Command::Move { volume: "volume".into(), request });
     assert!(result.expect_err("the target moves").message.contains("blocks differ"));
