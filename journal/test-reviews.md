@@ -296,16 +296,50 @@ The other changes move a test's steps into a function, or add tests.
 
 | Issue | Verdict on its argument |
 |---|---|
-| [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. Holds for the rebuilt copy's vote, after a real attempt: a test shows what it broke, and the fix changes a format. For the salvage, **no fix was attempted** |
+| [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. Holds for the rebuilt copy's vote, after a real attempt: a test shows what it broke, and the fix changes a format. For the salvage, no fix had been attempted. 834973e then fixed it |
 | [A rolled-back store](bug-cold-start.md) | The attempts are real, and the histories cannot be told apart. But the second rule fixed every case, so **a fix exists, and was declined for its cost in availability:** one dead node would hold every volume after a power loss. f74bd3a then applied it to the middle of the upgrade, where that cost is temporary |
-| [A new volume after a rollback](bug-new-volume-replaces-lost-one.md) | Holds at the cold start. **A fix exists and was not built:** each creation could wait for the quorum, and none would end while most nodes are down. For a store without volumes, **none was attempted** |
+| [A new volume after a rollback](bug-new-volume-replaces-lost-one.md) | Holds at the cold start. Each creation could wait for the quorum, and nothing had been attempted for a store without volumes. 6e2b2b7 then fixed both |
 | [Clones](bug-clones-meet-without-a-leader.md) | Holds. The lost refusal reduces to clones on different nodes, for which no fix exists |
 | [Images](bug-disk-images.md) | Holds, after a second real attempt, which shortened the window from 5 s to 0.7 s. Only a witness for each write would close it |
 | [Forged records](bug-forged-restore-records.md) | Holds: the attempt failed, and an expected failure shows why. Signatures change a format |
 | [A privileged pod](bug-writable-read-only-device.md) | Holds, as before |
 | [Exit code 255](bug-failed-command-counts-as-done.md) | The two reboots cannot be told apart. **A fix exists, and was declined without an attempt:** accept 255 only with a `--check`, as after a lost runner. The runbook's command of 0.3.0 has none, and would no longer run unattended |
-| [A hole in the log](bug-log-hole-drops-later-entries.md) | Plausible: keeping the entries without a commit needs a stored list, and those of a lost creation need the volume in each record. **Neither was attempted.** The loss needs `--accept-data-loss` |
-| [The size under a waiver](bug-size-lease-from-old-heartbeats.md) | Holds for the nodes, whose fix changes the protocol. **A fix in the leader exists and was not tried:** keep a growth pending while a member is offline, which the README advises by hand. It would delay growths beside a dead node |
+| [A hole in the log](bug-log-hole-drops-later-entries.md) | Failed: 1d48d74 kept most entries without a commit, and those of a lost creation, without a change of format |
+| [The size under a waiver](bug-size-lease-from-old-heartbeats.md) | Failed for a pause and a deposed leader, which fd0f5e4 fixed without a change of the protocol |
 
-Each `should_panic` test has a known issue, and each known issue has an expected failure. These cases within others have none:
-the former size after a stopped clock, and a misplaced block in a resync from an older release.
+## Sixth review for 0.4.0
+
+A model that did not write the changes read those from f92e497 to 05f34d7, and the tests of 1743475 and f92e497. It ran nothing.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 1743475 | The rig's `rollback` | It pauses the rollout, deletes a pending node's pod, and resumes after the rollback | Stricter on that pod. It no longer covers a rollback beside a running rollout that waits for a bad pod, where no command is needed |
+| 7bae83f | The independent check's `check_recovery_beside_old_disks` | It failed in 2 of 94 runs, and now waits 3 s before its writes | **Its timing changed to pass,** and that is justified: the third replica had been dropped, so the script accepted the loss of every required disk. The assertions remain. A running stale replica still had those writes, and no test has that case now |
+| e21a025 | `cluster up`, and so every test on a local cluster | It waits for each node's first report and a further 0.1 s | An easier workload, and justified: the wait that failed a test was safe. The 0.1 s is a sleep, so a late check of the leader can still cause that failure |
+| aff50e4 | The independent check's interface scenarios | They keep their logs after any violation | As strict |
+| 6e2b2b7 | `name_of_a_volume_that_was_created_without_a_quorum_*` | An expected failure was removed | Justified: its creation is refused now, which two new tests assert |
+| 6e2b2b7 | `late_node_reveals_a_rollback_*` | It runs `--assume-current` before its creation | Looser on availability, a recorded cost. Its assertions remain |
+| 6e2b2b7 | `salvaged_volume_stays_exempt_*` | This expected failure matches only the warning of a waiting volume | Justified: the new warning of refused creations would keep it failing after a fix |
+| b37c2b3 | `no_volume_is_attached_after_a_cold_start_*` | Six cases instead of three, on a single replica. Two of six running nodes must now be refused | Looser on availability, a recorded cost. **Weaker in form:** it compares only the error's kind, and in three of its four refusals the volume waits, which gives the same kind. The message should be asserted |
+| e7af22c | `notice_is_repeated_until_linux_*` | It expects a second scan | As strict: the list is exact. The product changed |
+| 834973e, 1d48d74, fd0f5e4, 642947b, 6e2b2b7 | Eight expected failures | They pass, with the same or more assertions | Stricter |
+| ae03288, b37c2b3, 834973e | `.ci/run`, and the fixtures of the store and of misplaced blocks | Two more scenarios on the rig, and new parameters | Stricter, and as strict: old tests get the former values |
+
+Each new `should_panic` test asserts the right behaviour, and only that assertion has its message, with these limits:
+
+- The two of images match the monitor's violation, which an earlier step could raise too. That would be the same bug.
+- The two `standby_whose_*` give the node the same input as passing tests that require the size. They show the bug, but a fix must also change their input.
+
+| Issue | Verdict on its argument |
+|---|---|
+| [An image before its peers](bug-image-checked-before-peers-report.md) | A real attempt failed. It does not show that no fix exists: **a wait above the peers' 11 s was declined for its cost in availability,** and asking the peers was not attempted |
+| [Images after a power loss and a restore](bug-restore-forgets-store-positions.md) | **The named fix was not attempted:** it changes a format |
+| [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for the resync, after a real attempt that stalled an upgrade. For [a failover to a replica that differs](bug-move-serves-mismatched-replica.md), **no fix was attempted** |
+| [A new volume after a rollback](bug-new-volume-replaces-lost-one.md) | A real attempt fixed both earlier cases. After a partition, and for nodes that joined later, **a refusal would fix it, and was declined for its cost in availability.** For the attachment, **no fix was attempted:** it changes a format |
+| [A detach after a rollback](bug-compared-volume-loses-record.md) | A real attempt fixed the growth. Freezing the record was tried, and dropped when two tests of availability failed. **That attempt is unfinished:** their model may be wrong, and it never ran on the real programs |
+| [A hole in the log](bug-log-hole-drops-later-entries.md) | A real attempt fixed most cases. For a lost start of an epoch and a second hole, **the named fix was not attempted:** it changes a format |
+| [The former size](bug-size-lease-from-old-heartbeats.md) | A real attempt fixed the pause and the deposed leader. For a lag, **the named fix was not attempted:** it changes the protocol. For a stopped clock and an older leader, **fixes exist, and were declined without an attempt** |
+
+Each `should_panic` test has a known issue. One known issue has no expected failure: the health gate beside a replica that is refused in mid rollout, whose hold a passing test asserts.
+That of the etcd member is the rig's `etcd_rollback`, which CI does not run. These cases within others have none: a failover to a replica that differs, nodes that joined since a store without volumes,
+a deposed leader of an older release, a second hole in a log, a lost creation without a commit, and a refused storage pod whose node is not retired.
