@@ -33,7 +33,7 @@ The refusal stays, since a namespace identifier may still be taken.
 - If only the controller has restarted, and a quorum kept running but was cut off during the whole lost history, nothing may be refused. That takes two of three nodes, or exactly half beside absent ones without
   an active replica. The reports are those of a controller's restart beside a dead node of three, or beside a wave of two of four, so a refusal would stop all attachments there.
 - An attachment in the moment before the leader notices a silent loss of the quorum is published at once. Holding it back needs a pending state in the record, which is a change of format.
-- A store without volumes knows nothing of nodes that joined later. Requiring a quorum of its earlier nodes would hold a first start whose first node has failed. This case has no test.
+- A store without volumes knows nothing of nodes that joined later. Requiring a quorum of its earlier nodes would hold a first start whose first node has failed. `name_is_not_reused_after_a_rollback_to_before_the_absent_nodes_joined` is expected to fail.
 
 **Tests.** Each case has its own:
 

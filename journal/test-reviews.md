@@ -309,7 +309,7 @@ The other changes move a test's steps into a function, or add tests.
 
 ## Sixth review for 0.4.0
 
-A model that did not write the changes read those from f92e497 to 05f34d7, and the tests of 1743475 and f92e497. It ran nothing.
+A model that did not write the changes read those from f92e497 to 05f34d7, and the tests of 1743475 and f92e497. It ran nothing. Nobody reviewed the later expected failures of a failover and of later nodes.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|
@@ -320,7 +320,7 @@ A model that did not write the changes read those from f92e497 to 05f34d7, and t
 | 6e2b2b7 | `name_of_a_volume_that_was_created_without_a_quorum_*` | An expected failure was removed | Justified: its creation is refused now, which two new tests assert |
 | 6e2b2b7 | `late_node_reveals_a_rollback_*` | It runs `--assume-current` before its creation | Looser on availability, a recorded cost. Its assertions remain |
 | 6e2b2b7 | `salvaged_volume_stays_exempt_*` | This expected failure matches only the warning of a waiting volume | Justified: the new warning of refused creations would keep it failing after a fix |
-| b37c2b3 | `no_volume_is_attached_after_a_cold_start_*` | Six cases instead of three, on a single replica. Two of six running nodes must now be refused | Looser on availability, a recorded cost. **Weaker in form:** it compares only the error's kind, and in three of its four refusals the volume waits, which gives the same kind. The message should be asserted |
+| b37c2b3 | `no_volume_is_attached_after_a_cold_start_*` | Six cases instead of three, on a single replica. Two of six running nodes must now be refused | Looser on availability, a recorded cost. **Weaker in form:** it compares only the error's kind, and in three of its four refusals the volume waits, which gives the same kind. It now asserts the message too |
 | e7af22c | `notice_is_repeated_until_linux_*` | It expects a second scan | As strict: the list is exact. The product changed |
 | 834973e, 1d48d74, fd0f5e4, 642947b, 6e2b2b7 | Eight expected failures | They pass, with the same or more assertions | Stricter |
 | ae03288, b37c2b3, 834973e | `.ci/run`, and the fixtures of the store and of misplaced blocks | Two more scenarios on the rig, and new parameters | Stricter, and as strict: old tests get the former values |
@@ -341,5 +341,5 @@ Each new `should_panic` test asserts the right behaviour, and only that assertio
 | [The former size](bug-size-lease-from-old-heartbeats.md) | A real attempt fixed the pause and the deposed leader. For a lag, **the named fix was not attempted:** it changes the protocol. For a stopped clock and an older leader, **fixes exist, and were declined without an attempt** |
 
 Each `should_panic` test has a known issue. One known issue has no expected failure: the health gate beside a replica that is refused in mid rollout, whose hold a passing test asserts.
-That of the etcd member is the rig's `etcd_rollback`, which CI does not run. These cases within others have none: a failover to a replica that differs, nodes that joined since a store without volumes,
+That of the etcd member is the rig's `etcd_rollback`, which CI does not run. These cases within others have none:
 a deposed leader of an older release, a second hole in a log, a lost creation without a commit, and a refused storage pod whose node is not retired.

@@ -564,7 +564,12 @@ fn no_volume_is_attached_after_a_cold_start_until_the_nodes_are_known_to_have_ke
         restart_nodes(&mut model, restarted_nodes);
         model.run_for(Duration::from_secs(10));
         let spec = api::VolumeSpec { hosts: vec![get_host_nqn(1)], ..build_spec("single", &[]) };
-        let error_kind = model.apply(vec![spec]).err().map(|error| error.kind);
+        let error = model.apply(vec![spec]).err();
+        assert!(
+            error.iter().all(|error| error.message.contains("no volume is created or attached")),
+            "{error:?}"
+        );
+        let error_kind = error.map(|error| error.kind);
         assert_eq!(
             error_kind,
             is_refused.then_some(ErrorKind::Unavailable),
@@ -595,14 +600,13 @@ fn name_is_not_reused_after_a_rollback_to_a_store_without_volumes() {
 fn name_is_not_reused_after_a_rollback_to_before_the_absent_nodes_joined() {
     let mut model = Model::new(3, 3);
     let backup = model.store.clone();
+    kill_nodes(&mut model, 0..3);
     for index in 3..6 {
         model.nodes.push(ModelNode::default());
         (model.nodes[index].name, model.nodes[index].failure_domain) =
             (get_name(index), format!("domain-{index}"));
         model.start_node(index);
     }
-    model.run_for(Duration::from_secs(1));
-    kill_nodes(&mut model, 0..3);
     model.run_for(Duration::from_secs(40));
     model.create_volume(&[3, 4, 5]);
     model.restart_on_store(backup, &[], &[0, 1, 2]);
