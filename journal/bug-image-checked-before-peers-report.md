@@ -18,3 +18,6 @@
 | The node asks its peers before it opens its replicas | It needs a new message, and a limit too |
 
 **Tests.** In `crates/sim/tests/sim/images.rs`: `images_that_rejoin_before_their_peers_after_a_restore_of_the_store_are_not_served`. `image_that_reaches_the_leader_before_its_peers_is_not_served` is expected to fail. The reconciler has `restored_leader_that_has_just_started_admits_no_node_while_others_may_still_reconnect`.
+
+**Also open.** After a restore the wait ends once the restored store's nodes have connected, so peers that joined later can be too late
+(`recheck22-collection-ends-before-later-nodes`, found by a model that rechecked the fix). Always waiting should fix it. There was no time for that or for a test.

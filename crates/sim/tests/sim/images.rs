@@ -100,7 +100,16 @@ fn stale_replica_does_not_vouch_for_images_after_a_restore_of_the_store() -> Out
 
 #[test]
 fn replica_that_became_stale_after_the_backup_does_not_vouch_for_images() -> Outcome {
-    let mut world = start_world(create_settings(0))?;
+    let mut world = restore_backup_with_images(start_world(create_settings(0))?)?;
+    check_stall(&mut world, 0, Operation::Read)?;
+    assert!(get_message(&world).contains("voldrain recover volume"), "{}", get_message(&world));
+    world.allow_data_loss();
+    world.recover_volume(0)?;
+    world.check_recovery()
+}
+
+/// Restores the store and images of nodes 0 and 1 from before node 2 missed some writes.
+fn restore_backup_with_images(mut world: World) -> Result<World, Failure> {
     world.back_up_store();
     world.run_for(seconds(2))?;
     (0..2).for_each(|node| world.copy_disk(node));
@@ -112,11 +121,16 @@ fn replica_that_became_stale_after_the_backup_does_not_vouch_for_images() -> Out
     world.restore_store(voldrain_sim::RestoreKind::Detected);
     (0..3).for_each(|node| world.start_node(node));
     world.run_for(seconds(10))?;
-    check_stall(&mut world, 0, Operation::Read)?;
-    assert!(get_message(&world).contains("voldrain recover volume"), "{}", get_message(&world));
-    world.allow_data_loss();
-    world.recover_volume(0)?;
-    world.check_recovery()
+    Ok(world)
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the wait omits the remedy without loss")]
+fn wait_for_images_beside_a_required_replica_names_their_latest_disks() {
+    let world = restore_backup_with_images(start_world(create_settings(0)).unwrap()).unwrap();
+    assert!(!world.get_volume(0).unwrap().ready);
+    assert!(get_message(&world).contains("latest disk"), "the wait omits the remedy without loss");
 }
 
 #[test]
