@@ -20,4 +20,4 @@
 **Tests.** In `crates/sim/tests/sim/images.rs`: `images_that_rejoin_before_their_peers_after_a_restore_of_the_store_are_not_served`. `image_that_reaches_the_leader_before_its_peers_is_not_served` is expected to fail. The reconciler has `restored_leader_that_has_just_started_admits_no_node_while_others_may_still_reconnect`.
 
 **Also open.** After a restore the wait ends once the restored store's nodes have connected, so peers that joined later can be too late
-(`recheck22-collection-ends-before-later-nodes`, found by a model that rechecked the fix). Always waiting should fix it. There was no time for that or for a test.
+(`recheck22-collection-ends-before-later-nodes`, found by a model that rechecked the fix). Always waiting should fix it. There was no time for that. `restored_leader_admits_no_node_while_one_that_joined_later_may_reconnect` is expected to fail.

@@ -309,7 +309,7 @@ The other changes move a test's steps into a function, or add tests.
 
 ## Sixth review for 0.4.0
 
-A model that did not write the changes read those from f92e497 to 05f34d7, and the tests of 1743475 and f92e497. It ran nothing. Nobody reviewed the later expected failures of a failover and of later nodes.
+A model that did not write the changes read those from f92e497 to 05f34d7, and the tests of 1743475 and f92e497. It ran nothing. Nobody reviewed the six later expected failures, or the move of one image test's steps into a function.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|

@@ -84,3 +84,25 @@ fn restored_leader_that_has_just_started_admits_no_node_while_others_may_still_r
         assert!(model.nodes[0].snapshot_run.is_some(), "node-0 has no snapshot");
     }
 }
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the snapshot lacks the positions that node-3 has")]
+fn restored_leader_admits_no_node_while_one_that_joined_later_may_reconnect() {
+    let second = Duration::from_secs(1);
+    let config = Config { remaining_reconnection_delay: 6 * second, ..Config::default() };
+    let mut model = Model::with_config(3, 3, config);
+    model.run_for(second);
+    let backup = model.store.clone();
+    (0..3).for_each(|index| model.kill_node(index));
+    model.nodes.push(Default::default());
+    model.nodes[3].name = "node-3".into();
+    model.start_node(3);
+    model.run_for(second);
+    model.change_node(3, |node| node.is_cut_off = true);
+    model.nodes[0].snapshot_run = None;
+    model.restore_store(&backup);
+    (0..3).for_each(|index| model.start_node(index));
+    model.run_for(3 * second);
+    assert!(model.nodes[0].snapshot_run.is_none(), "the snapshot lacks the positions that node-3 has");
+}

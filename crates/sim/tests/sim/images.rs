@@ -133,6 +133,40 @@ fn wait_for_images_beside_a_required_replica_names_their_latest_disks() {
     assert!(get_message(&world).contains("latest disk"), "the wait omits the remedy without loss");
 }
 
+/// See the known issues in README.md. The monitor fails as soon as the old log replaces an acknowledged entry.
+#[test]
+#[should_panic(expected = "I7: entry 3 of volume 1 was committed from epochs")]
+fn replica_that_a_delta_replaced_after_the_backup_does_not_vouch_for_images() {
+    let mut world = World::new(Settings { node_count: 3, failure_domain_count: 3, ..create_settings(0) });
+    world.create_volumes(&[create_shape(&[0, 2])]).unwrap();
+    world.run_for(seconds(1)).unwrap();
+    write_block(&mut world, 0).unwrap();
+    let world = restore_backup_with_images(world).unwrap();
+    assert!(!world.get_volume(0).unwrap().ready, "a replica that a delta has replaced vouches for images");
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the volume waits beside a complete replica")]
+fn complete_replica_serves_beside_two_erased_disks_after_a_restore_of_the_store() {
+    for seed in 0..5 {
+        let mut world = start_world(create_settings(seed)).unwrap();
+        (0..600).try_for_each(|_| write_blocks(&mut world, 0..8)).unwrap();
+        world.back_up_store();
+        (0..3).for_each(|node| world.cut_power(node));
+        (0..2).for_each(|node| world.erase_disk(node));
+        world.restore_store(voldrain_sim::RestoreKind::Detected);
+        (0..3).for_each(|node| world.start_node(node));
+        world.run_for(seconds(40)).unwrap();
+        let message = get_message(&world);
+        assert!(
+            !message.contains("no replica is known to hold"),
+            "the volume waits beside a complete replica"
+        );
+        assert!(world.get_volume(0).unwrap().ready, "{message}");
+    }
+}
+
 #[test]
 fn image_is_still_recognized_after_its_node_has_served_other_volumes_and_restarted() -> Outcome {
     let mut world = World::new(create_settings(0));
