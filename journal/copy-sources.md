@@ -20,7 +20,7 @@ fixes (c0f429d, e1f5207) kept state in memory, and reasoning showed what that le
 The bound is also limited to the replica's committed number at its last checkpoint. A leaf that was converted from release 0.1.0 with
 lost stamps has the maximum stamp, and could otherwise never be repaired.
 
-A salvage has no covering source, so it [gives lost stamps a value first](bug-salvage-replaces-lost-stamp.md). Its replay replaces none:
+A salvage has no covering source, so it [gives lost stamps a value first](bugs/salvage-replaces-lost-stamp.md). Its replay replaces none:
 by then other members have copied the result. Records of release 0.2.0 lack the field and replay in the same way, which costs at most a second repair.
 
 ## Omitted blocks
@@ -36,7 +36,7 @@ position, and copying again. That was wrong four times:
 | A repair stores blocks above the replica's own position, which no later copy replaces. Deltas were not checked | The replica is diverged and replaced, like any of another history |
 
 The cost is an orphan after a loss of acknowledged writes. With the refusal of abandoned sources switched off, each replacement copied
-from the same source and diverged again without end, so that refusal applies to the passed-on positions too. A source of release 0.2.0 [sends no position](bug-source-without-position.md).
+from the same source and diverged again without end, so that refusal applies to the passed-on positions too. A source of release 0.2.0 [sends no position](bugs/source-without-position.md).
 
 ## Why no seed had hit them
 

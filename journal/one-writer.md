@@ -53,7 +53,7 @@ They could each win some nodes. A node has one association for a host, so each v
 
 Two more holes were found while writing it. A Connect replaced an association that had no I/O queue yet, without a probe, so two racing clones could divide the nodes with no conflict at all. And nvme-cli never repeats a refused Connect, so the conflict would have expired while the kernel was still reconnecting the evicted path. Those attempts now prolong it, unless an agent has been seen.
 
-The cost: an incumbent that reconnected just before a clone appeared loses those paths too. An eviction is [stored](bug-evicted-clone-returns.md).
+The cost: an incumbent that reconnected just before a clone appeared loses those paths too. An eviction is [stored](bugs/evicted-clone-returns.md).
 
 ## A second SPDK process
 

@@ -2,11 +2,11 @@
 
 Injected `EIO`s showed that the engine took a failed read for a fact about the data: the end of the log, a damaged container, a lost leaf. Each became permanent with the next write.
 
-**The log.** Refusing to start was safe, but one bad sector cost the node. A hole keeps the node up, but the checkpoint after it destroys what a healthy disk would return. Keeping the file aside does not help, because the hidden frames may name bypassed blocks that the store would reuse. So the store opens failed, with the hole in memory only, and gives the frames up once the controller has dropped each of its replicas. "Another member is in sync" was not enough: every node may have the error at once. Nor was "dropped, with one in-sync member": in 1 of 3,000 seeds that member had an empty disk, and the stale replica and a delta held the only copy. It now takes `min_copies` in-sync members and no delta. Only an offset at which a frame may start counts. One single-replica volume or orphan holds the whole store if the unreadable part [may be its own](bug-unreadable-page-fails-store.md). `recover volume` and `delete orphan` release it.
+**The log.** Refusing to start was safe, but one bad sector cost the node. A hole keeps the node up, but the checkpoint after it destroys what a healthy disk would return. Keeping the file aside does not help, because the hidden frames may name bypassed blocks that the store would reuse. So the store opens failed, with the hole in memory only, and gives the frames up once the controller has dropped each of its replicas. "Another member is in sync" was not enough: every node may have the error at once. Nor was "dropped, with one in-sync member": in 1 of 3,000 seeds that member had an empty disk, and the stale replica and a delta held the only copy. It now takes `min_copies` in-sync members and no delta. Only an offset at which a frame may start counts. One single-replica volume or orphan holds the whole store if the unreadable part [may be its own](bugs/unreadable-page-fails-store.md). `recover volume` and `delete orphan` release it.
 
 **A container's header** is rewritten. It only names the file, and the checksums below it still expose a wrong one.
 
-**In writeback** the store asks for the page's blocks, and replaces the page once all have arrived. The first copied block proves nothing, because a source may have it in memory. Counting copies into gaps failed in the crash model. Without progress for 10 s [its replica fails](bug-unreadable-page-fails-store.md).
+**In writeback** the store asks for the page's blocks, and replaces the page once all have arrived. The first copied block proves nothing, because a source may have it in memory. Counting copies into gaps failed in the crash model. Without progress for 10 s [its replica fails](bugs/unreadable-page-fails-store.md).
 
 **A copy** took a failed read for corruption. An evacuation then copied the block as corrupt, and deleted its only intact replica. Scans now report the error, and that block waits until it is readable or overwritten.
 

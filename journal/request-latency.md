@@ -30,7 +30,7 @@ eighth and the sum is within 2%. A new target always reports its first rate: bef
 - **The slow node ranks first by latency.** It did not: its peers' targets had 18.0 ms, and it had 17.7 ms as a replica, because each write waits
   for it. Nodes are now ranked first by the number of volumes that name them as the cause.
 - **A stalled target sees its own stall.** Its volumes showed 1.3 ms and a longest wait of 8 ms, and were not slow. Requests waited in the
-  socket, and only one that was in flight at the stop was timed. They now [count from the start of the stall](bug-socket-time-unmeasured.md).
+  socket, and only one that was in flight at the stop was timed. They now [count from the start of the stall](bugs/socket-time-unmeasured.md).
 
 A heartbeat is due the moment a stopped process wakes, when its disk requests look 300 ms old. So the age of a disk request counts only from 1 s,
 and the disk's means are medians over the window.

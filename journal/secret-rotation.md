@@ -22,7 +22,7 @@ Each waits for the other. It reproduces at will: freeze a node, write the secret
 | Write only a secret that differs, and to a live controller only after its node has answered a probe | Chosen. Leaves the milliseconds of the exchange itself, at a rotation only |
 | Delete a controller that stays `resetting`, and connect again | Chosen. The state `deleting` fails the requeued command. The deletion took 64 ms, and the agent had reconnected 0.4 s after it |
 
-The deletion follows the rule for unlisted nodes: never a namespace's last live path. If the hung controller has one, the agent [connects a second one first](bug-linux-host-limits.md).
+The deletion follows the rule for unlisted nodes: never a namespace's last live path. If the hung controller has one, the agent [connects a second one first](bugs/linux-host-limits.md).
 
 ## A refused re-authentication
 
@@ -43,4 +43,4 @@ The target closed a working queue 2 s after a failed re-authentication. The kern
 | | A retryable status for every wrong secret | Chosen. `nvme_queue_auth_work` returns the status as it is, and the kernel keeps reconnecting |
 | How does a connected host get its first secret? | Write it to sysfs | Wrong guess, and what the agent used to try: `dhchap_secret_store` refuses a controller that was created without one |
 | | Refuse the command while the host is connected | Rejected: the connection may be the intruder's |
-| | The host first: the agent replaces its controllers one at a time | Chosen. A node that requires no secret asks for none. In the other order only the agent's [placeholder](bug-linux-host-limits.md) saves the devices: a target cannot learn whether the host has a key without requiring it |
+| | The host first: the agent replaces its controllers one at a time | Chosen. A node that requires no secret asks for none. In the other order only the agent's [placeholder](bugs/linux-host-limits.md) saves the devices: a target cannot learn whether the host has a key without requiring it |

@@ -1,3 +1,4 @@
+# Reports of silent paths
 
 **The threshold** was first a fixed 400 ms. Healthy virtual machines had shown round trips of 211 ms, so it is now three times the slowest recent Keep Alive of that link, between 400 ms and 2 s, halved every 30 s.
 

@@ -158,6 +158,6 @@ one seed of the tests under another order of disk requests. Both were faults of 
 
 Two debug builds from shortly before the release ran all nine modes in turn, 100 seeds at a time. The first passed 3,699 of 3,700 seeds from 7,000,000. The failure was [the simulated operator's](test-reviews.md). The second passed all 5,200 from 8,000,000.
 
-A later debug build (2f4d2f99) passed 4,249 of 4,250 seeds from 4,000,000, in the same nine modes. In seed 4004155 of `--disk-loss`, a volume waited after a power loss and named no remedy, which [is fixed](bug-cold-start-wait-names-no-remedy.md). Nothing was lost.
+A later debug build (2f4d2f99) passed 4,249 of 4,250 seeds from 4,000,000, in the same nine modes. In seed 4004155 of `--disk-loss`, a volume waited after a power loss and named no remedy, which [is fixed](bugs/cold-start-wait-names-no-remedy.md). Nothing was lost.
 
 A release build of 17434754 passed all 1,800 seeds from 9,100,000, 200 in each mode.

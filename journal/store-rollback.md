@@ -90,7 +90,7 @@ not mistake the member for one that has kept running.
 | Seed 282, like 813 and 8197 before: a volume being created waited, because one member had a damaged log | If no other member has ever logged an entry, no write was acknowledged, and the creation continues |
 | A deleted volume returned, healthy, from a replica that had missed the deletion and earlier writes | Nodes save their last 4,096 deletions. Inferring one from missing replicas was rejected, because a rolled-back disk looks the same |
 | A revoked secret returned if the host's nodes had restarted, or connected late | Nodes save the secret's revision, and not the secret. An outdated secret admits nobody |
-| Identifiers of nodes, hosts and namespaces can repeat between two restores of one backup | They are too narrow to hold a time, so adoption [tells them apart](bug-reused-identifiers.md) |
+| Identifiers of nodes, hosts and namespaces can repeat between two restores of one backup | They are too narrow to hold a time, so adoption [tells them apart](bugs/reused-identifiers.md) |
 
 At 41d96e7, seeds 0 to 20,999 ran with 55,949 restores and 78 million requests, and only seed 282 failed. With its fix, at
 dc7a654, seeds 0 to 6,499 ran and passed.

@@ -145,7 +145,7 @@ node that is unheard after a restore, as it does to `replace node`. The monitor 
 The audit's `check_host_blockers` now identifies the namespace on the destination, because a connection alone is no longer a path.
 Its assertions are unchanged. No other model has reviewed that yet.
 
-The argument that a [copy of the running store](bug-live-store-copy.md) cannot be made restorable was checked by a model that did not write it. It
+The argument that a [copy of the running store](bugs/live-store-copy.md) cannot be made restorable was checked by a model that did not write it. It
 fails: the controller can know of a copy, and the bug is fixed. Its test now keeps the file open, as a copy does, instead of reading it twice.
 
 ## Second review for 0.4.0
@@ -177,14 +177,14 @@ It also checked the arguments for the known issues that can lose data or admit a
 
 | Issue | Verdict |
 |---|---|
-| [Clones on different nodes](bug-clones-on-different-nodes.md) | Holds for standard hosts |
-| [A privileged pod](bug-writable-read-only-device.md) | Holds: it can open the machine's own device |
-| [Disk images](bug-disk-images.md) | Holds, after a real attempt. Only a witness for each write or an operator for each power loss could tell. The 5 s before a power loss are an interval that could be shorter |
-| [CRC-32C](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. **Not for a custom seed beside a second replica:** a comparison at the first read fixes it, and was rejected for its speed. A `verify` that starts by itself after the upgrade would shorten the exposure |
-| [A rolled-back store](bug-cold-start.md) | The states cannot be told apart, but **a fix exists:** wait for every absent member after a cold start. It was declined for its cost in availability. For a node that joined later, it would suffice to count its copies only once `min_copies` older nodes have saved its record |
-| [Cut-off nodes](bug-cut-off-nodes-serve.md) | Holds for fencing them. **The command could still refuse** while half of the nodes are offline or leases are waived, until the operator states that the old members are off |
-| [A short lineage](bug-fork-after-32-epochs.md) | Holds for a salvage, whose loss the operator accepts. **Not for a restore,** which could wait for that consent instead of serving an unproven replica |
-| [A cloned program](bug-memory-clones.md) | No fix had been tried. adf56de then fixed it with the probe that kernels get |
+| [Clones on different nodes](bugs/clones-on-different-nodes.md) | Holds for standard hosts |
+| [A privileged pod](bugs/writable-read-only-device.md) | Holds: it can open the machine's own device |
+| [Disk images](bugs/disk-images.md) | Holds, after a real attempt. Only a witness for each write or an operator for each power loss could tell. The 5 s before a power loss are an interval that could be shorter |
+| [CRC-32C](bugs/crc-32c-accepts-misplaced-block.md) | Holds for a single copy. **Not for a custom seed beside a second replica:** a comparison at the first read fixes it, and was rejected for its speed. A `verify` that starts by itself after the upgrade would shorten the exposure |
+| [A rolled-back store](bugs/cold-start.md) | The states cannot be told apart, but **a fix exists:** wait for every absent member after a cold start. It was declined for its cost in availability. For a node that joined later, it would suffice to count its copies only once `min_copies` older nodes have saved its record |
+| [Cut-off nodes](bugs/cut-off-nodes-serve.md) | Holds for fencing them. **The command could still refuse** while half of the nodes are offline or leases are waived, until the operator states that the old members are off |
+| [A short lineage](bugs/fork-after-32-epochs.md) | Holds for a salvage, whose loss the operator accepts. **Not for a restore,** which could wait for that consent instead of serving an unproven replica |
+| [A cloned program](bugs/memory-clones.md) | No fix had been tried. adf56de then fixed it with the probe that kernels get |
 
 Each `should_panic` test has a known issue. One known issue has no expected failure: the dead node beside a restarted one, whose wait a passing test
 asserts. Nor have these cases within others: an image from the 5 s before a power loss, a target that never heard of the recovered replica, and
@@ -212,10 +212,10 @@ A model that did not write them checked them against `drivers/nvme/host` of Debi
 
 | Issue | Verdict |
 |---|---|
-| [A detached device without the agent](bug-linux-host-limits.md) | Holds for the device. `nvme_ns_remove` is reached only from a scan, which returns unless its controller is live, and from the controller's deletion. **Not for the new attachment:** `nvme_subsys_check_duplicate_ids` would accept another UUID. That was rejected because it changes the device's name |
-| [A reattachment beside an only path](bug-linux-host-limits.md) | The agent must keep the controller, because the removal of a last path shuts its disk down at once. **A fix exists and was not tried:** another node could list the other volume as inaccessible. That needs a path on a node that never had a replica, and so a change of the protocol |
-| [A first secret without the agent](bug-linux-host-limits.md) | Holds for the nodes. No field of a Connect depends on the key, `nvme_auth_negotiate` returns `ENOKEY` on any queue before it sends anything, and `dhchap_secret_store` refuses. Keeping the unauthenticated associations would only defer the deletion. `host-secret set` could ask for consent, but cannot tell whether it is needed |
-| [One NQN in two clusters](bug-agent-follows-other-cluster.md) | Holds only while no configured endpoint has a path. The stall after that had a small fix, which is now made |
+| [A detached device without the agent](bugs/linux-host-limits.md) | Holds for the device. `nvme_ns_remove` is reached only from a scan, which returns unless its controller is live, and from the controller's deletion. **Not for the new attachment:** `nvme_subsys_check_duplicate_ids` would accept another UUID. That was rejected because it changes the device's name |
+| [A reattachment beside an only path](bugs/linux-host-limits.md) | The agent must keep the controller, because the removal of a last path shuts its disk down at once. **A fix exists and was not tried:** another node could list the other volume as inaccessible. That needs a path on a node that never had a replica, and so a change of the protocol |
+| [A first secret without the agent](bugs/linux-host-limits.md) | Holds for the nodes. No field of a Connect depends on the key, `nvme_auth_negotiate` returns `ENOKEY` on any queue before it sends anything, and `dhchap_secret_store` refuses. Keeping the unauthenticated associations would only defer the deletion. `host-secret set` could ask for consent, but cannot tell whether it is needed |
+| [One NQN in two clusters](bugs/agent-follows-other-cluster.md) | Holds only while no configured endpoint has a path. The stall after that had a small fix, which is now made |
 
 ## Fourth review for 0.4.0
 
@@ -246,14 +246,14 @@ It also checked the arguments for the known issues that lose data or answer wron
 
 | Issue | Verdict |
 |---|---|
-| [Somebody else's reboot](bug-failed-command-counts-as-done.md) | The two reboots cannot be told apart, but **a fix exists and was not tried.** After a lost runner, the node could stay `unresolved` until `release` or `retry`, as after a timeout. That holds no ordinary wave, so the stated cost applies only to 255. There, the runner could accept 255 only with a `--check` or the operator's consent. That the Kubernetes operator must continue unattended excuses only its own rollouts, not those of `--exec` |
-| [A stopped clock](bug-cut-off-nodes-serve.md) | Holds for fencing. **A fix exists:** require `--powered-off` wherever the salvage relies on a lease. It was declined for its cost in availability |
-| [Two more rolled-back nodes](bug-cold-start.md) | The states cannot be told apart, and the quorum was a real attempt. **Waiting for every node would fix it,** and was declined for the same cost. The case is within the assumption about disks |
-| [A rollback to before the removal of most nodes](bug-cold-start.md) | **Avoidable:** 504aabe resets the witnesses without `--assume-current`, which trades a stall that this command ended for a further case of old data |
-| [A crash before a refusal is saved](bug-clones-meet-without-a-leader.md) | Holds: a refusal that no disk has kept equals a Connect that never arrived |
-| [A rebuilt copy's vote](bug-crc-32c-accepts-misplaced-block.md) | No impossibility is claimed: **the journal names a fix that was not attempted** |
-| [A damaged tail](bug-corrupt-tail-entry-is-discarded.md) | No fix had been tried. 52d1412 then fixed it |
-| [Forged records](bug-forged-restore-records.md) | Outside the assumptions, and **not attempted.** Unsigned records excuse only a store from before the signatures, and the unknown key only a rebuild |
+| [Somebody else's reboot](bugs/failed-command-counts-as-done.md) | The two reboots cannot be told apart, but **a fix exists and was not tried.** After a lost runner, the node could stay `unresolved` until `release` or `retry`, as after a timeout. That holds no ordinary wave, so the stated cost applies only to 255. There, the runner could accept 255 only with a `--check` or the operator's consent. That the Kubernetes operator must continue unattended excuses only its own rollouts, not those of `--exec` |
+| [A stopped clock](bugs/cut-off-nodes-serve.md) | Holds for fencing. **A fix exists:** require `--powered-off` wherever the salvage relies on a lease. It was declined for its cost in availability |
+| [Two more rolled-back nodes](bugs/cold-start.md) | The states cannot be told apart, and the quorum was a real attempt. **Waiting for every node would fix it,** and was declined for the same cost. The case is within the assumption about disks |
+| [A rollback to before the removal of most nodes](bugs/cold-start.md) | **Avoidable:** 504aabe resets the witnesses without `--assume-current`, which trades a stall that this command ended for a further case of old data |
+| [A crash before a refusal is saved](bugs/clones-meet-without-a-leader.md) | Holds: a refusal that no disk has kept equals a Connect that never arrived |
+| [A rebuilt copy's vote](bugs/crc-32c-accepts-misplaced-block.md) | No impossibility is claimed: **the journal names a fix that was not attempted** |
+| [A damaged tail](bugs/corrupt-tail-entry-is-discarded.md) | No fix had been tried. 52d1412 then fixed it |
+| [Forged records](bugs/forged-restore-records.md) | Outside the assumptions, and **not attempted.** Unsigned records excuse only a store from before the signatures, and the unknown key only a rebuild |
 
 Each `should_panic` test has a known issue and a journal file, and each known issue has an expected failure. That of the privileged pod is a step of the rig.
 These cases within others have none: a rollback to before the removal of most nodes, somebody else's reboot after 255, and a power loss within 0.2 s of `recover volume`.
@@ -296,16 +296,16 @@ The other changes move a test's steps into a function, or add tests.
 
 | Issue | Verdict on its argument |
 |---|---|
-| [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for a single copy. Holds for the rebuilt copy's vote, after a real attempt: a test shows what it broke, and the fix changes a format. For the salvage, no fix had been attempted. 834973e then fixed it |
-| [A rolled-back store](bug-cold-start.md) | The attempts are real, and the histories cannot be told apart. But the second rule fixed every case, so **a fix exists, and was declined for its cost in availability:** one dead node would hold every volume after a power loss. f74bd3a then applied it to the middle of the upgrade, where that cost is temporary |
-| [A new volume after a rollback](bug-new-volume-replaces-lost-one.md) | Holds at the cold start. Each creation could wait for the quorum, and nothing had been attempted for a store without volumes. 6e2b2b7 then fixed both |
-| [Clones](bug-clones-meet-without-a-leader.md) | Holds. The lost refusal reduces to clones on different nodes, for which no fix exists |
-| [Images](bug-disk-images.md) | Holds, after a second real attempt, which shortened the window from 5 s to 0.7 s. Only a witness for each write would close it |
-| [Forged records](bug-forged-restore-records.md) | Holds: the attempt failed, and an expected failure shows why. Signatures change a format |
-| [A privileged pod](bug-writable-read-only-device.md) | Holds, as before |
-| [Exit code 255](bug-failed-command-counts-as-done.md) | The two reboots cannot be told apart. **A fix exists, and was declined without an attempt:** accept 255 only with a `--check`, as after a lost runner. The runbook's command of 0.3.0 has none, and would no longer run unattended |
-| [A hole in the log](bug-log-hole-drops-later-entries.md) | Failed: 1d48d74 kept most entries without a commit, and those of a lost creation, without a change of format |
-| [The size under a waiver](bug-size-lease-from-old-heartbeats.md) | Failed for a pause and a deposed leader, which fd0f5e4 fixed without a change of the protocol |
+| [A misplaced block](bugs/crc-32c-accepts-misplaced-block.md) | Holds for a single copy. Holds for the rebuilt copy's vote, after a real attempt: a test shows what it broke, and the fix changes a format. For the salvage, no fix had been attempted. 834973e then fixed it |
+| [A rolled-back store](bugs/cold-start.md) | The attempts are real, and the histories cannot be told apart. But the second rule fixed every case, so **a fix exists, and was declined for its cost in availability:** one dead node would hold every volume after a power loss. f74bd3a then applied it to the middle of the upgrade, where that cost is temporary |
+| [A new volume after a rollback](bugs/new-volume-replaces-lost-one.md) | Holds at the cold start. Each creation could wait for the quorum, and nothing had been attempted for a store without volumes. 6e2b2b7 then fixed both |
+| [Clones](bugs/clones-meet-without-a-leader.md) | Holds. The lost refusal reduces to clones on different nodes, for which no fix exists |
+| [Images](bugs/disk-images.md) | Holds, after a second real attempt, which shortened the window from 5 s to 0.7 s. Only a witness for each write would close it |
+| [Forged records](bugs/forged-restore-records.md) | Holds: the attempt failed, and an expected failure shows why. Signatures change a format |
+| [A privileged pod](bugs/writable-read-only-device.md) | Holds, as before |
+| [Exit code 255](bugs/failed-command-counts-as-done.md) | The two reboots cannot be told apart. **A fix exists, and was declined without an attempt:** accept 255 only with a `--check`, as after a lost runner. The runbook's command of 0.3.0 has none, and would no longer run unattended |
+| [A hole in the log](bugs/log-hole-drops-later-entries.md) | Failed: 1d48d74 kept most entries without a commit, and those of a lost creation, without a change of format |
+| [The size under a waiver](bugs/size-lease-from-old-heartbeats.md) | Failed for a pause and a deposed leader, which fd0f5e4 fixed without a change of the protocol |
 
 ## Sixth review for 0.4.0
 
@@ -332,13 +332,13 @@ Each new `should_panic` test asserts the right behaviour, and only that assertio
 
 | Issue | Verdict on its argument |
 |---|---|
-| [An image before its peers](bug-image-checked-before-peers-report.md) | A real attempt failed. It does not show that no fix exists: **a wait above the peers' 11 s was declined for its cost in availability,** and asking the peers was not attempted |
-| [Images after a power loss and a restore](bug-restore-forgets-store-positions.md) | **The named fix was not attempted:** it changes a format |
-| [A misplaced block](bug-crc-32c-accepts-misplaced-block.md) | Holds for the resync, after a real attempt that stalled an upgrade. For [a failover to a replica that differs](bug-move-serves-mismatched-replica.md), **no fix was attempted** |
-| [A new volume after a rollback](bug-new-volume-replaces-lost-one.md) | A real attempt fixed both earlier cases. After a partition, and for nodes that joined later, **a refusal would fix it, and was declined for its cost in availability.** For the attachment, **no fix was attempted:** it changes a format |
-| [A detach after a rollback](bug-compared-volume-loses-record.md) | A real attempt fixed the growth. Freezing the record was tried, and dropped when two tests of availability failed. **That attempt is unfinished:** their model may be wrong, and it never ran on the real programs |
-| [A hole in the log](bug-log-hole-drops-later-entries.md) | A real attempt fixed most cases. For a lost start of an epoch and a second hole, **the named fix was not attempted:** it changes a format |
-| [The former size](bug-size-lease-from-old-heartbeats.md) | A real attempt fixed the pause and the deposed leader. For a lag, **the named fix was not attempted:** it changes the protocol. For a stopped clock and an older leader, **fixes exist, and were declined without an attempt** |
+| [An image before its peers](bugs/image-checked-before-peers-report.md) | A real attempt failed. It does not show that no fix exists: **a wait above the peers' 11 s was declined for its cost in availability,** and asking the peers was not attempted |
+| [Images after a power loss and a restore](bugs/restore-forgets-store-positions.md) | **The named fix was not attempted:** it changes a format |
+| [A misplaced block](bugs/crc-32c-accepts-misplaced-block.md) | Holds for the resync, after a real attempt that stalled an upgrade. For [a failover to a replica that differs](bugs/move-serves-mismatched-replica.md), **no fix was attempted** |
+| [A new volume after a rollback](bugs/new-volume-replaces-lost-one.md) | A real attempt fixed both earlier cases. After a partition, and for nodes that joined later, **a refusal would fix it, and was declined for its cost in availability.** For the attachment, **no fix was attempted:** it changes a format |
+| [A detach after a rollback](bugs/compared-volume-loses-record.md) | A real attempt fixed the growth. Freezing the record was tried, and dropped when two tests of availability failed. **That attempt is unfinished:** their model may be wrong, and it never ran on the real programs |
+| [A hole in the log](bugs/log-hole-drops-later-entries.md) | A real attempt fixed most cases. For a lost start of an epoch and a second hole, **the named fix was not attempted:** it changes a format |
+| [The former size](bugs/size-lease-from-old-heartbeats.md) | A real attempt fixed the pause and the deposed leader. For a lag, **the named fix was not attempted:** it changes the protocol. For a stopped clock and an older leader, **fixes exist, and were declined without an attempt** |
 
 Each `should_panic` test has a known issue. One known issue has no expected failure: the health gate beside a replica that is refused in mid rollout, whose hold a passing test asserts.
 That of the etcd member is the rig's `etcd_rollback`, which CI does not run. These cases within others have none:

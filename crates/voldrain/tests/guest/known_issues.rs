@@ -1,5 +1,5 @@
-//! Each test asserts the right behaviour, and is expected to fail. See journal/bug-linux-host-limits.md and
-//! journal/bug-reused-node-address-deletes-device.md.
+//! Each test asserts the right behaviour, and is expected to fail. See journal/bugs/linux-host-limits.md and
+//! journal/bugs/reused-node-address-deletes-device.md.
 
 use serde_json::json;
 

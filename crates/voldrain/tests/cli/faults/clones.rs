@@ -125,7 +125,7 @@ async fn deletion_of_a_conflict_needs_its_host() {
     assert_eq!(workspace.get_json(&format!("delete conflict {HOST_NQN}")).await["existed"], false);
 }
 
-/// See journal/bug-clones-on-different-nodes.md.
+/// See journal/bugs/clones-on-different-nodes.md.
 #[tokio::test]
 #[should_panic(expected = "both clones have written")]
 async fn only_one_of_two_identical_clones_on_different_nodes_writes() {

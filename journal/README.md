@@ -1,0 +1,130 @@
+# Journal
+
+Each entry records one design decision: the problem, every option with its numbers, what failed, and the wrong guesses. An entry describes the code of its time, and [the manual](../README.md#documentation) describes today's. A superseded entry stays for its measurements. [bugs/](bugs/) has one note for each bug, with its cause and the rule that fixed it.
+
+## The patch cycle and its measurements
+
+- [The main job, and what ten reboots do](main-job-and-scale.md)
+- [The baseline commit](baseline.md)
+- [Where the time goes at full size: release 0.4.0](full-size-0.4.0.md)
+- [What bounds the patch cycle](patch-cycle-at-scale.md)
+- [The patch cycle of release 0.1.0, on small volumes in memory](patch-cycle-in-memory.md) (superseded by [full-size-0.4.0.md](full-size-0.4.0.md))
+- [The patch cycle of 0.3.0 on noisy machines](noisy-machines.md) (superseded by [full-size-0.4.0.md](full-size-0.4.0.md))
+- [Measuring on data that is not cached](uncached-benchmarks.md)
+- [Work that the whole fleet does at once](synchronized-bursts.md)
+- [Measuring partial failures on one machine](fault-benchmark.md)
+- [Measurements of the data path in releases 0.1.0 and 0.2.0](data-path-measurements.md)
+
+## Replication
+
+- [Replication invariants: what the first draft got wrong](replication-invariants.md)
+- [Starting an epoch in one sync](activation.md)
+- [Catch-up by block stamps, pulled by the receiver](block-stamps.md)
+- [Read confirmation against a read lease](read-lease.md)
+- [Volume histories](volume-histories.md)
+- [A copy's log record names how far its source had come](copy-sources.md)
+- [A copy whose source has a corrupt block](corrupt-source.md)
+- [A delta that becomes a full replica](delta-backfill.md)
+- [Resuming after the loss of one disk](one-disk-loss.md)
+- [Catch-up that hosts cannot feel](catch-up-pacing.md)
+
+## Flow control
+
+- [Flow control from disk to host](flow-control.md)
+- [A commit log beside a 1 MiB writer](fairness.md) (superseded by [flow-control.md](flow-control.md))
+- [Every wait has a bound](bounded-waits.md)
+- [Queue depths on a saturated disk](saturated-disk.md)
+
+## Failure detection
+
+- [Failure detection](failure-detection.md)
+- [Telling a slow member from a dead one](slow-or-dead.md)
+- [One verdict for a degraded node](degraded-nodes.md)
+- [Severity, probes and the cap](verdict-severity.md)
+- [Faster verdicts on a quiet fleet, slower ones on a noisy fleet](backlog-and-noise.md)
+- [Detecting a power loss and a cut link](silent-nodes.md)
+- [A silent target, as Linux sees it](silent-target.md)
+- [Reports of silent paths](silent-path-reports.md)
+- [A lost packet costs milliseconds](lost-packets.md)
+- [What a killed node's pause is made of](failover-cost.md)
+- [Latency for every volume](request-latency.md)
+
+## Storage engine and disks
+
+- [The engine's format: blocks, pages that are copied on write, and a catalog](engine-format.md)
+- [The engine's scheduling: writeback, backpressure and the background budget](engine-scheduling.md)
+- [The engine's goals, against release 0.1.0 and SPDK](engine-goals.md)
+- [Measurements of the engine of 0.2.0](engine-measurements.md) (superseded by [engine-goals.md](engine-goals.md))
+- [One latency controller, and deferrable work](background-budget.md)
+- [Stores that discards and random writes have aged](aged-stores.md)
+- [Disk I/O from the event loop](disk-io.md)
+- [Read errors and block ownership](read-errors.md)
+- [Converting the stores of 0.1.0](storage-migration.md)
+- [Buffered files at their best, against the direct engine](storage-rival.md)
+- [The write path: a shared log, direct, in front of the page cache](storage-write-path.md) (superseded by [engine-format.md](engine-format.md))
+- [Checkpoints that do not pause writes](storage-checkpoints.md) (superseded by [engine-scheduling.md](engine-scheduling.md))
+- [Block metadata and recovery](storage-recovery.md) (superseded by [engine-format.md](engine-format.md))
+- [Reads check for failed writeback](writeback-errors.md) (superseded by [disk-io.md](disk-io.md))
+- [Disk identity](disk-identity.md)
+- [Several disks a node](several-disks.md)
+
+## The node
+
+- [The structure of the node](node-structure.md)
+- [Threads, wake-ups and the allocator](shard-threads.md)
+- [epoll against io_uring](io-uring.md)
+- [Does a node's memory grow?](node-memory.md)
+- [Shutdown order under systemd](shutdown-order.md)
+
+## Drains, placement and rollouts
+
+- [Wave planning](wave-planning.md)
+- [Pacing and committing a drain](drain-pacing.md)
+- [Retirement belongs to a label](retirement-by-label.md)
+- [Replica moves](replica-moves.md)
+- [Deletion orders](deletion-orders.md)
+- [One runner for a rollout](rollout-claim.md)
+- [Closing a rollout's window](rollout-windows.md)
+- [A rollout's report: a ring of slots beside the reconciler's records](rollout-report.md)
+- [The health gate of a rollout](health-gate.md)
+
+## The controller and its store
+
+- [The structure of the reconciler](reconciler-structure.md)
+- [Controller: one event loop, short reads and paced joins](controller-event-loop.md)
+- [Control store: one head key, a heartbeat key and a log ring](control-store.md)
+- [etcd's history and quota](etcd-quota.md)
+- [Recovering from a restored control store](store-rollback.md)
+- [The newest record wins](saved-records.md)
+- [Tagged formats, checksums in the store, and the migration](tagged-formats.md)
+- [Web page: plain modules on the public API](web-page.md)
+
+## Hosts and Kubernetes
+
+- [Host protocol: NVMe/TCP with standing paths](host-protocol.md)
+- [The NVMe target: sizes, identifiers and authentication](nvme-target.md)
+- [Keeping delayed host writes from landing](nvme-write-fence.md)
+- [Host agent: discovery in user space](host-agent.md)
+- [When is a host's record deleted?](host-records.md)
+- [One writer for each volume](one-writer.md)
+- [Client library: one task a host, and fair admission](client-design.md)
+- [Client library: leaving a silent target](client-failover.md)
+- [Kubernetes](kubernetes.md)
+
+## Security
+
+- [Identities, rotation and version negotiation](link-security.md)
+- [Finding a node that could not rejoin](certificate-expiry.md)
+- [Encrypting the hosts' secrets](secret-encryption.md)
+- [Secret rotation on Linux hosts](secret-rotation.md)
+
+## Testing
+
+- [The simulator runs the whole stack](simulator.md)
+- [The history checker](history-checker.md)
+- [The checker's model: writes execute at least once](at-least-once-writes.md)
+- [Making the independent check see what redundancy hides](independent-check.md)
+- [Fuzzing the parsers](fuzzing.md)
+- [Emulating guests on one thread](guest-emulation.md)
+- [Local clusters](local-clusters.md)
+- [Reviews of changed tests](test-reviews.md)
