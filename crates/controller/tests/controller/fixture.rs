@@ -21,6 +21,11 @@ async fn store_of_release_0_3_0_is_readable_and_writable() {
     check_store("0.3.0", &["scratch-1"]).await;
 }
 
+#[tokio::test]
+async fn store_of_release_0_4_0_is_readable_and_writable() {
+    check_store("0.4.0", &["scratch-1"]).await;
+}
+
 /// `shared_volumes` are those with several hosts.
 async fn check_store(name: &str, shared_volumes: &[&str]) {
     let directory = TempDir::new().unwrap();
@@ -53,7 +58,7 @@ async fn check_store(name: &str, shared_volumes: &[&str]) {
 
     // From 0.3.0 on, a store without its watermark file may be a restored one, and takes no command without its nodes
     // until it is declared current.
-    if name == "0.3.0" {
+    if matches!(name, "0.3.0" | "0.4.0") {
         let query = EventQuery { kind: Some("store-unverified".to_owned()), ..EventQuery::default() };
         wait_until("the leader has committed its verdict", async || {
             client.list_events(&query).await.ok()?.pop()
