@@ -88,7 +88,7 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub etcd_compaction_interval: Option<Duration>,
-    /// etcd's --quota-backend-bytes, for the warning before it is reached. etcd 3.6 and later report it [default: 2GiB]
+    /// etcd's --quota-backend-bytes, for the warning before it is reached. etcd 3.6.6 and later report it [default: 2GiB]
     #[arg(long, value_name = "SIZE")]
     pub etcd_quota: Option<ByteSize>,
     /// How long the leader may be silent before a standby takes over [default: 2s]

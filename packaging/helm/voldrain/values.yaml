@@ -37,7 +37,7 @@ controller:
     # Three or five nodes, on each of which the chart runs a member. Keep their order.
     nodeNames: []
     dataDirectory: /var/lib/voldrain/etcd
-    image: registry.k8s.io/etcd:3.6.5-0
+    image: registry.k8s.io/etcd:3.6.16-0
     # Set it to existing once the members run, before you replace one.
     initialClusterState: new
     # For an etcd of your own: the client URLs of all members, and a Secret with ca.crt, tls.crt and tls.key.

@@ -112,6 +112,12 @@ pub trait Backend: Send + Sync {
     /// Reads the keys atomically.
     async fn read_keys(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError>;
 
+    /// Like `read_keys`, but ordered among the writes by the database's consensus log. etcd before 3.4.42, 3.5.28 and
+    /// 3.6.9 can answer `read_keys` with stale values after a process pause, so only this proves a leadership.
+    async fn read_keys_through_log(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        self.read_keys(keys).await
+    }
+
     /// Reads all keys from one snapshot, in order.
     async fn scan_keys(&self) -> Result<Vec<(String, Bytes)>, StoreError>;
 

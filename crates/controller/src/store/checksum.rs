@@ -40,6 +40,13 @@ pub fn strip_checksum(key: &str, mut stored: Bytes) -> Result<Bytes, StoreError>
     Ok(stored)
 }
 
+fn strip_checksums(keys: &[String], values: Vec<Option<Bytes>>) -> Result<Vec<Option<Bytes>>, StoreError> {
+    keys.iter()
+        .zip(values)
+        .map(|(key, value)| value.map(|value| strip_checksum(key, value)).transpose())
+        .collect()
+}
+
 /// A view of a database that appends a checksum to each value that it writes, and verifies each that it reads.
 #[derive(Clone)]
 pub struct ChecksummedStore {
@@ -48,11 +55,11 @@ pub struct ChecksummedStore {
 
 impl ChecksummedStore {
     pub async fn read_keys(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let values = self.backend.read_keys(keys).await?;
-        keys.iter()
-            .zip(values)
-            .map(|(key, value)| value.map(|value| strip_checksum(key, value)).transpose())
-            .collect()
+        strip_checksums(keys, self.backend.read_keys(keys).await?)
+    }
+
+    pub async fn read_keys_through_log(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        strip_checksums(keys, self.backend.read_keys_through_log(keys).await?)
     }
 
     pub async fn scan_keys(&self) -> Result<Records, StoreError> {

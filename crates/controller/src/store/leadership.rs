@@ -234,7 +234,7 @@ impl Leadership {
         let committed_sequence = self.committed_sequence.load(Ordering::Relaxed);
         self.retry_while_unavailable("heartbeat", || async {
             self.store.backend.write_heartbeat(self.term, number).await?;
-            let values = self.store.read_keys(&[LEADER_KEY, HEAD_KEY].map(str::to_owned)).await?;
+            let values = self.store.read_keys_through_log(&[LEADER_KEY, HEAD_KEY].map(str::to_owned)).await?;
             let [leader, head] = &values[..] else { return Ok(false) };
             // A head that is behind shows a restored store.
             Ok(leader.as_ref() == Some(&self.leader_value)
@@ -268,7 +268,8 @@ impl Leadership {
         self.retry_while_unavailable(key, || async {
             let expected = [Some(self.leader_value.clone()), next.clone()];
             Ok(self.store.apply_transaction(&conditions, &writes).await?
-                || self.store.read_keys(&[LEADER_KEY.to_owned(), key.to_owned()]).await? == expected)
+                || self.store.read_keys_through_log(&[LEADER_KEY.to_owned(), key.to_owned()]).await?
+                    == expected)
         })
         .await
     }

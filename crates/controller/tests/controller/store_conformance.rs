@@ -151,6 +151,8 @@ struct ObservedBackend {
     /// Further transactions fail without effect.
     max_transaction_count: AtomicUsize,
     heartbeat_read_delay: Duration,
+    /// While it is set, `read_keys` answers from this snapshot.
+    stale_snapshot: Mutex<Option<Records>>,
 }
 
 fn observe_backend(backend: &Arc<dyn Backend>, heartbeat_read_delay: Duration) -> Arc<ObservedBackend> {
@@ -160,6 +162,7 @@ fn observe_backend(backend: &Arc<dyn Backend>, heartbeat_read_delay: Duration) -
         write_counts: Mutex::default(),
         max_transaction_count: AtomicUsize::new(usize::MAX),
         heartbeat_read_delay,
+        stale_snapshot: Mutex::default(),
     })
 }
 
@@ -178,7 +181,14 @@ impl Backend for ObservedBackend {
     }
 
     async fn read_keys(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        if let Some(snapshot) = &*self.stale_snapshot.lock().unwrap() {
+            return Ok(keys.iter().map(|key| snapshot.get(key).cloned()).collect());
+        }
         self.inner.read_keys(keys).await
+    }
+
+    async fn read_keys_through_log(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        self.inner.read_keys_through_log(keys).await
     }
 
     async fn scan_keys(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
@@ -208,6 +218,22 @@ impl Backend for ObservedBackend {
     async fn read_heartbeat(&self, term: u64) -> Result<Heartbeat, StoreError> {
         tokio::time::sleep(self.heartbeat_read_delay).await;
         self.inner.read_heartbeat(term).await
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn stale_read_does_not_renew_a_deposed_leader() {
+    let cluster = EtcdCluster::start(1);
+    let backend = connect_backend(cluster.build_config()).await;
+    let (observed, deposed_leader) = start_observed_leader(&backend).await;
+    let snapshot = Records::from_iter(backend.scan_keys().await.unwrap());
+    *observed.stale_snapshot.lock().unwrap() = Some(snapshot);
+    win_election(&mut build_standby(&backend, "second")).await;
+    let lease_renewal = wait_until("a renewal", async || deposed_leader.is_lease_valid().then_some(()));
+    tokio::select! {
+        error = deposed_leader.renew_until_lost() => assert!(matches!(error, StoreError::Deposed), "{error}"),
+        () = lease_renewal => panic!("the deposed leader has a valid lease"),
     }
 }
 

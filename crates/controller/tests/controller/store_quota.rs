@@ -56,6 +56,26 @@ async fn idle_leader_keeps_its_leadership_without_adding_a_revision() {
 
 #[tokio::test]
 #[ignore = "needs etcd"]
+async fn read_through_the_log_adds_a_raft_entry_and_no_revision() {
+    let etcd = EtcdCluster::start(1);
+    let backend = connect_backend(etcd.build_config()).await;
+    etcd.run_etcdctl(&["put", "/test/key", "value"]).unwrap();
+    let read_position = async || match backend.read_log_position().await.unwrap() {
+        LogPosition::Raft { index, later_revision, .. } => (index, later_revision),
+        position => panic!("{position:?}"),
+    };
+    let (first_index, first_revision) = read_position().await;
+    for _ in 0..10 {
+        let values = backend.read_keys_through_log(&["key".to_owned(), "other".to_owned()]).await.unwrap();
+        assert_eq!(values, [Some("value".into()), None]);
+    }
+    let (index, revision) = read_position().await;
+    assert!(index >= first_index + 10, "the Raft index went from {first_index} to {index}");
+    assert_eq!(revision, first_revision);
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
 async fn idle_leader_steps_down_when_its_store_is_rolled_back() {
     let etcd = EtcdCluster::start(1);
     let backend = connect_backend(etcd.build_config()).await;

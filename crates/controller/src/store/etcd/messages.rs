@@ -176,7 +176,7 @@ pub struct StatusResponse {
     pub size_bytes: i64,
     #[prost(uint64, tag = "5")]
     pub raft_index: u64,
-    /// Zero before etcd 3.6, and negative without a quota.
+    /// Zero before etcd 3.6, and until 3.6.5 without `--quota-backend-bytes`. It is negative without a quota.
     #[prost(int64, tag = "12")]
     pub quota_bytes: i64,
 }

@@ -37,6 +37,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SCAN_PAGE_SIZE: i64 = 50_000;
 /// etcd's default for `--quota-backend-bytes`.
 const DEFAULT_QUOTA_BYTES: u64 = 2 << 30;
+/// No controller ever sets this key.
+const ABSENT_KEY: &str = "absent";
 
 #[derive(Clone, Debug, Default)]
 pub struct EtcdConfig {
@@ -173,6 +175,20 @@ impl EtcdBackend {
         }
         Ok(response)
     }
+
+    /// Returns the values of `keys`, from a transaction that ends with `write`.
+    async fn read_in_transaction(
+        &self,
+        keys: &[String],
+        write: Option<Operation>,
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let reads = keys.iter().map(|key| {
+            Operation::Range(RangeRequest { key: self.add_prefix(key), ..RangeRequest::default() })
+        });
+        let response = self.run_transaction(Vec::new(), reads.chain(write)).await?;
+        let responses = response.responses.into_iter().take(keys.len());
+        Ok(responses.map(|response| Some(response.range?.entries.pop()?.value)).collect())
+    }
 }
 
 #[async_trait]
@@ -182,15 +198,14 @@ impl Backend for EtcdBackend {
     }
 
     async fn read_keys(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
-        let operations = keys.iter().map(|key| {
-            Operation::Range(RangeRequest { key: self.add_prefix(key), ..RangeRequest::default() })
-        });
-        let response = self.run_transaction(Vec::new(), operations).await?;
-        Ok(response
-            .responses
-            .into_iter()
-            .map(|response| Some(response.range?.entries.pop()?.value))
-            .collect())
+        self.read_in_transaction(keys, None).await
+    }
+
+    /// etcd commits a transaction through Raft if it has a write. Deleting an absent key adds no revision, and is
+    /// allowed at the quota.
+    async fn read_keys_through_log(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let deletion = Operation::Delete(DeleteRequest { key: self.add_prefix(ABSENT_KEY) });
+        self.read_in_transaction(keys, Some(deletion)).await
     }
 
     async fn scan_keys(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
