@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_types::control::MAX_SIZE_WITHHOLDING_DURATION;
-use voldrain_types::{Feature, NodeId, VolumeId};
+use voldrain_types::{NodeId, VolumeId};
 
 use crate::moves::silent_paths::is_target_reported;
 use crate::state::{ClusterState, Priority, Volume};
@@ -26,15 +26,6 @@ fn collect_path_nodes(cluster: &ClusterState, volume: &Volume) -> BTreeSet<NodeI
     let record = volume.get_record();
     let members = record.members.iter().filter(|member| member.is_full()).map(|member| member.node);
     members.chain(cluster.iter_former_nodes(record.id)).collect()
-}
-
-/// Returns the nodes whose release could report the old size of `volume` after another node has reported a new one.
-pub(crate) fn list_nodes_to_upgrade(cluster: &ClusterState, volume: &Volume) -> Vec<NodeId> {
-    let (record, nodes) = (volume.get_record(), collect_path_nodes(cluster, volume));
-    if record.attachments.is_empty() || nodes.len() == 1 {
-        return Vec::new();
-    }
-    nodes.into_iter().filter(|id| !cluster.nodes[id].has_feature(Feature::WithheldSizes)).collect()
 }
 
 /// Whether a host that is connected to the target has yet to identify the present size there. One that has reported

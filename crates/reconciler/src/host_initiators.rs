@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use voldrain_nvme::server::{CONFLICT_LIFETIME, PROBE_TIMEOUT};
 use voldrain_types::{
-    Feature, HostId, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, NodeId, Timestamp, is_process_id,
+    HostId, HostStatus, Initiator, MAX_INITIATOR_ADDRESS_COUNT, NodeId, Timestamp, is_process_id,
 };
 
 use crate::state::{ClusterState, HostProbe, Node, Priority};
@@ -73,7 +73,7 @@ fn list_awaited_nodes<'a>(
     let path_nodes = cluster.publisher.list_path_nodes(host).into_iter();
     (path_nodes.filter(|id| find_probe_result(statuses, *id, number).is_none()))
         .filter_map(|id| cluster.nodes.get(&id))
-        .filter(|node| !node.is_offline() && node.has_feature(Feature::HostProbes))
+        .filter(|node| !node.is_offline())
         .collect()
 }
 
@@ -93,10 +93,7 @@ fn collect_probe_results(
 ) -> Option<bool> {
     let results = Vec::from_iter(statuses.keys().filter_map(|id| find_probe_result(statuses, *id, number)));
     let awaited_nodes = list_awaited_nodes(cluster, host, statuses, number);
-    let may_be_connected = |node: &Node| {
-        !node.has_feature(Feature::StalledHostReports)
-            || node.observed.statistics.connected_hosts.contains(&host)
-    };
+    let may_be_connected = |node: &Node| node.observed.statistics.connected_hosts.contains(&host);
     if results.contains(&true) || awaited_nodes.iter().any(|node| is_stalled(node) && may_be_connected(node))
     {
         return Some(true);
@@ -123,7 +120,7 @@ fn find_refusal_cause(
     candidate: &Initiator,
 ) -> Option<RefusalCause> {
     let process_count = count_fenced_processes(record);
-    // With fewer, the record has dropped none, and a node of release 0.2.0 may have admitted the candidate.
+    // With fewer, the record has dropped none.
     let was_dropped =
         process_count >= RECORDED_PROCESS_COUNT && status.returning_candidates.contains(&candidate.id);
     let needs_entry = candidate.has_instance_id() && !is_process_id(&candidate.id);
@@ -144,10 +141,6 @@ fn admit_initiator(cluster: &mut ClusterState, host: HostId, initiator: &Initiat
             format!("{nqn} now connects from {initiator}; {incumbent} answered on no path and is fenced");
         cluster.log_event("host-takeover", None, None, None, message);
     }
-    let kept_process_count = match cluster.iter_nodes_without(Feature::ReturningCandidates).next() {
-        None => RECORDED_PROCESS_COUNT,
-        Some(_) => MAX_FENCED_INITIATOR_COUNT,
-    };
     cluster.update_host(host, Priority::Urgent, |record| {
         record.end_conflict();
         // A boot or process that was fenced may hold cached data and queued writes from before the takeover.
@@ -155,7 +148,7 @@ fn admit_initiator(cluster: &mut ClusterState, host: HostId, initiator: &Initiat
         record
             .fenced_initiators
             .extend(incumbent.filter(Initiator::has_instance_id).map(|incumbent| incumbent.id));
-        let dropped_count = count_fenced_processes(record).saturating_sub(kept_process_count);
+        let dropped_count = count_fenced_processes(record).saturating_sub(RECORDED_PROCESS_COUNT);
         record.fenced_initiators.extract_if(.., |id| is_process_id(id)).take(dropped_count).for_each(drop);
     });
 }

@@ -3,7 +3,7 @@
 //! An offline node gets no heartbeat, so only its peers renew its lease. They refuse once they have its
 //! `min_lease_revision`. Nothing waits for the expiry, which only limits the loss after a wrong `--powered-off`.
 
-use voldrain_types::{Feature, Member, NodeId, Timestamp};
+use voldrain_types::{Member, NodeId, Timestamp};
 
 use crate::state::ClusterState;
 
@@ -22,14 +22,12 @@ impl LeaseWaiver {
     }
 
     pub fn advance(&mut self, cluster: &mut ClusterState) {
-        let nodes = || cluster.nodes.values();
-        let has_older_node = nodes().any(|node| !node.is_offline() && !node.has_feature(Feature::LeaseVotes));
-        let absent_count = nodes().filter(|node| node.is_offline() || node.is_retiring()).count();
+        let absent_count =
+            cluster.nodes.values().filter(|node| node.is_offline() || node.is_retiring()).count();
         let lacks_majority = absent_count > 0 && 2 * absent_count >= cluster.nodes.len();
         self.confirmation_index = lacks_majority
             .then(|| self.confirmation_index.unwrap_or_else(|| cluster.writes.request_confirmation()));
-        self.is_waived = has_older_node
-            || self.confirmation_index.is_some_and(|index| index <= cluster.writes.committed_count);
+        self.is_waived = self.confirmation_index.is_some_and(|index| index <= cluster.writes.committed_count);
     }
 }
 

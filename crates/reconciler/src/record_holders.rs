@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use voldrain_types::{Feature, NodeId, StoreRevision};
+use voldrain_types::{NodeId, StoreRevision};
 
 use crate::state::{ClusterState, Connection, Node};
 
@@ -22,8 +22,7 @@ fn is_candidate(cluster: &ClusterState, node: &Node) -> bool {
     let is_timely = |(revision, sent_at)| {
         node.observed.applied_revision >= revision || cluster.now < sent_at + SAVE_TIMEOUT
     };
-    node.has_feature(Feature::SavedRecords)
-        && node.observed.awaited_save.is_none_or(is_timely)
+    node.observed.awaited_save.is_none_or(is_timely)
         && node.is_healthy()
         && node.has_reported()
         && matches!(node.observed.connection, Connection::Established(_))
@@ -44,12 +43,10 @@ pub fn are_records_saved(cluster: &ClusterState, revision: StoreRevision) -> boo
     count_saves(cluster, revision) >= candidates.take(QUORUM_SIZE).count()
 }
 
-/// Whether the loss of one machine with the store could lose the shared records of `revision`, although the cluster's
-/// nodes all save records.
+/// Whether the loss of one machine with the store could lose the shared records of `revision`.
 pub fn lacks_quorum(cluster: &ClusterState, revision: StoreRevision) -> bool {
     let nodes = cluster.nodes.values().filter(|node| !node.record.disks.is_lost());
-    count_saves(cluster, revision) < nodes.clone().take(QUORUM_SIZE).count()
-        && nodes.into_iter().all(|node| node.has_feature(Feature::SavedRecords))
+    count_saves(cluster, revision) < nodes.take(QUORUM_SIZE).count()
 }
 
 fn choose_holders(cluster: &ClusterState) -> Vec<NodeId> {

@@ -34,8 +34,10 @@ pub struct ClusterRecord {
     pub last_volume: VolumeId,
     pub last_replica: ReplicaId,
     pub last_rollout: u64,
-    /// The highest feature level that all nodes have had at one time. Controllers of a lower level refuse to lead.
+    /// The highest feature level that all nodes have had at one time.
     pub common_feature_level: u32,
+    /// The highest level of any `Feature` that the cluster has used. Nodes and controllers of a lower one are refused.
+    pub required_feature_level: u32,
     /// An operator has paused repair, balancing and scheduled verification.
     pub is_background_paused: bool,
     /// An operator has asked for even allocation, which is not reached yet.

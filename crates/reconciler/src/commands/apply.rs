@@ -377,12 +377,11 @@ fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &V
     let is_growth = volume.get_record().size_bytes < spec.size.0;
     let lacks_space =
         !list_nodes_without_space(cluster, volume, spec.size.0, &Reservations::default()).is_empty();
-    if lacks_space || (is_growth && !crate::growth::list_nodes_to_upgrade(cluster, volume).is_empty()) {
+    if lacks_space {
         cluster.update_volume_intent(id, Priority::Command, |stored| {
             stored.pending_size_bytes = Some(spec.size.0)
         });
-        let step = if lacks_space { "moving replicas" } else { "waiting for the upgrade of its nodes" };
-        let message = format!("{step} in order to grow to {}", ByteSize(spec.size.0));
+        let message = format!("moving replicas in order to grow to {}", ByteSize(spec.size.0));
         cluster.log_event("grow", Some(actor), None, Some(id), message);
     } else if is_growth {
         cluster.update_volume(id, Priority::Command, |record| record.size_bytes = spec.size.0);

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use voldrain_types::control::{DiskHealth, Hello};
+use voldrain_types::control::DiskHealth;
 use voldrain_types::{
-    AdditionalDisk, DiskClaim, DiskKey, DiskOrigin, DiskRecord, Feature, FoundDisk,
-    MAX_ADDITIONAL_DISK_COUNT, MAX_DISK_PATH_BYTES, NodeDisks, NodeId,
+    AdditionalDisk, DiskClaim, DiskKey, DiskOrigin, DiskRecord, FoundDisk, MAX_ADDITIONAL_DISK_COUNT,
+    MAX_DISK_PATH_BYTES, NodeDisks, NodeId,
 };
 
 use super::claims::Mismatch;
@@ -109,26 +109,6 @@ pub fn record_found_disks(cluster: &mut ClusterState, id: NodeId, found_disks: V
     admit_found_disks(cluster, id);
 }
 
-/// Returns a node that would drop the disks of members from its inventory.
-pub(super) fn find_outdated_node(cluster: &ClusterState) -> Option<NodeId> {
-    cluster.iter_nodes_without(Feature::AdditionalDisks).next()
-}
-
-/// Refuses a process of release 0.2.0 once a disk is recorded, unless node `id` has joined with that release already.
-pub fn check_disk_support(cluster: &ClusterState, id: Option<NodeId>, hello: &Hello) -> Result<(), String> {
-    if hello.feature_level >= Feature::AdditionalDisks.get_level()
-        || id.is_some_and(|id| !cluster.nodes[&id].has_feature(Feature::AdditionalDisks))
-        || cluster.nodes.values().all(|node| node.record.disks.additional.is_empty())
-    {
-        return Ok(());
-    }
-    let Hello { name, software_version, .. } = hello;
-    Err(format!(
-        "node {name} runs version {software_version}, which cannot record the additional disks of this cluster; \
-         upgrade it"
-    ))
-}
-
 fn admit_found_disks(cluster: &mut ClusterState, id: NodeId) {
     let node = &cluster.nodes[&id];
     let is_pending = |found: &&FoundDisk| {
@@ -153,9 +133,7 @@ fn admit_found_disks(cluster: &mut ClusterState, id: NodeId) {
             .is_some_and(|disk| !disk.is_admitted(&claim) && find_admitted_path(node, disk).is_some());
         if check_found_disk(cluster, node, &path, &claim).is_err()
             || is_in_use_elsewhere
-            || (is_new
-                && (find_outdated_node(cluster).is_some()
-                    || node.iter_disks().count() > MAX_ADDITIONAL_DISK_COUNT))
+            || (is_new && node.iter_disks().count() > MAX_ADDITIONAL_DISK_COUNT)
         {
             continue;
         }

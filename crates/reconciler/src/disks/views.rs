@@ -4,7 +4,7 @@ use voldrain_api::{self as api, DiskState};
 use voldrain_types::control::DiskHealth;
 use voldrain_types::{AdditionalDisk, DiskKey, FoundDisk, MAX_ADDITIONAL_DISK_COUNT};
 
-use super::additional::{check_found_disk, find_admitted_path, find_outdated_node, is_displaced};
+use super::additional::{check_found_disk, find_admitted_path, is_displaced};
 use super::claims::Mismatch;
 use crate::drain::blockers::{BlockerCause, iter_blocker_causes};
 use crate::placement::get_placeable_disk_bytes;
@@ -136,13 +136,10 @@ fn describe_found_disk(cluster: &ClusterState, node: &Node, found: &FoundDisk) -
         return format!("cannot be opened: {}", found.error.as_deref().unwrap_or_default());
     };
     let is_recorded = node.record.disks.find_additional(DiskKey::Additional(claim.id)).is_some();
-    match (check_found_disk(cluster, node, &found.path, claim), find_outdated_node(cluster)) {
-        (Err(mismatch), _) => format!("is refused, because it {mismatch}"),
-        (Ok(()), _) if is_recorded => format!("is refused, because it {}", Mismatch::Cloned),
-        (Ok(()), Some(other)) => {
-            format!("is refused until node {} is upgraded", cluster.get_node_name(other))
-        }
-        (Ok(()), None) => {
+    match check_found_disk(cluster, node, &found.path, claim) {
+        Err(mismatch) => format!("is refused, because it {mismatch}"),
+        Ok(()) if is_recorded => format!("is refused, because it {}", Mismatch::Cloned),
+        Ok(()) => {
             format!("is refused, because a node may have {MAX_ADDITIONAL_DISK_COUNT} additional disks")
         }
     }

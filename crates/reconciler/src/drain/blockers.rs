@@ -1,7 +1,7 @@
 //! Finds what keeps each volume on a draining node. Views put these causes into words.
 
 use voldrain_api::VolumeHealth;
-use voldrain_types::{Feature, HostId, Member, NodeId, Role, TargetPhase, VolumeId};
+use voldrain_types::{HostId, Member, NodeId, Role, TargetPhase, VolumeId};
 
 use crate::disks::evacuation::find_disk_evacuation_blocker;
 use crate::lost_members::is_member_lost;
@@ -246,19 +246,4 @@ pub fn find_move_blocker(
     } else {
         build_copy_blocker(volume, member)
     })
-}
-
-/// Returns the nodes of an older release whose members the target of `volume` refuses although their storage works.
-pub fn iter_refused_nodes(cluster: &ClusterState, volume: &Volume) -> impl Iterator<Item = NodeId> {
-    let members = volume.get_record().members.iter().filter(|member| {
-        let (node, failures) =
-            (&cluster.nodes[&member.node], volume.observed.get_member_failures(member.node));
-        !member.role.is_required()
-            && node.is_reachable()
-            && !node.has_feature(Feature::HistoryComparison)
-            && failures.is_refused
-            && failures.count_failures(cluster.now) > 0
-            && !volume.has_storage_failed(member)
-    });
-    members.map(|member| member.node)
 }

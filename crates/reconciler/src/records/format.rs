@@ -1,24 +1,24 @@
 //! The first byte of a record, which keeps an older controller from rewriting fields that it cannot read.
 //!
-//! Controllers are upgraded before nodes, so an older one is refused once every node runs this release. Until then it
-//! may lead, unless some record has a field that it must not drop.
+//! All versions have the same encoding. A controller that meets a version that it does not know refuses to lead.
 
 use voldrain_schema::{DecodeError, Schema};
+use voldrain_types::MIN_FEATURE_LEVEL;
 
 use super::{Record, schema};
 
-/// Releases 0.2.0 and 0.3.0 load only this version.
-const COMPATIBLE_VERSION: u8 = 2;
-/// Has the same encoding.
-const PROTECTED_VERSION: u8 = 3;
-/// The feature level of the first release that loads `PROTECTED_VERSION`.
-const PROTECTED_FEATURE_LEVEL: u32 = 2;
+/// Releases 0.2.0 to 0.4.0 wrote it.
+const OLDEST_VERSION: u8 = 2;
+/// The newest version that release 0.4.0 loads.
+const COMPATIBLE_VERSION: u8 = 3;
+/// The version of the cluster's record once the cluster uses a `Feature` that release 0.4.0 lacks.
+const NEWEST_VERSION: u8 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
     #[error(
-        "store record has format version {0}, but this controller reads only versions {COMPATIBLE_VERSION} and \
-         {PROTECTED_VERSION}: upgrade it"
+        "store record has format version {0}, but this controller reads only versions {OLDEST_VERSION} to \
+         {NEWEST_VERSION}: upgrade it"
     )]
     UnknownVersion(u8),
     #[error("store record cannot be decoded: {0}")]
@@ -28,29 +28,15 @@ pub enum LoadError {
 }
 
 impl Record {
-    /// Whether a controller of release 0.2.0 or 0.3.0 must not load it.
-    fn has_protected_fields(&self) -> bool {
+    fn get_format_version(&self) -> u8 {
         match self {
-            Self::Cluster(cluster) => {
-                let recovery = cluster.history.recovery.filter(|recovery| recovery.has_unheard_nodes);
-                cluster.common_feature_level >= PROTECTED_FEATURE_LEVEL
-                    || cluster.history.cold_start.is_some()
-                    || recovery.is_some_and(|recovery| recovery.has_abandoned_node)
-            }
-            // Release 0.2.0 drops the disks. Release 0.3.0 keeps them, and may lead until the node is upgraded.
-            Self::Node(node) => {
-                node.feature_level >= PROTECTED_FEATURE_LEVEL && !node.disks.additional.is_empty()
-            }
-            Self::Host(host) => host.has_conflict(),
-            Self::Volume(volume) => !volume.record.lifecycle.get_abandoned_members().is_empty(),
-            Self::Rollout(_) => false,
-            Self::Deletion(_) | Self::Tombstone(_) => false,
+            Self::Cluster(cluster) if cluster.required_feature_level > MIN_FEATURE_LEVEL => NEWEST_VERSION,
+            _ => COMPATIBLE_VERSION,
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let version = if self.has_protected_fields() { PROTECTED_VERSION } else { COMPATIBLE_VERSION };
-        [&[version], &schema::Record::encode_value(self)[..]].concat()
+        [&[self.get_format_version()], &schema::Record::encode_value(self)[..]].concat()
     }
 
     pub(crate) fn get_encoded_size(&self) -> usize {
@@ -69,7 +55,7 @@ impl Record {
 
 fn strip_format_version(bytes: &[u8]) -> Result<&[u8], LoadError> {
     match bytes.split_first() {
-        Some((&(COMPATIBLE_VERSION | PROTECTED_VERSION), payload)) => Ok(payload),
+        Some((&(OLDEST_VERSION..=NEWEST_VERSION), payload)) => Ok(payload),
         Some((&version, _)) => Err(LoadError::UnknownVersion(version)),
         None => Err(LoadError::Inconsistent("a record is empty".into())),
     }

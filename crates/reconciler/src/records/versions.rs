@@ -186,7 +186,10 @@ impl ClusterRecord {
     }
 
     pub(crate) fn merge_newest(&self, reported: &Self) -> Self {
-        choose_newest(self, reported, |cluster| cluster.settings_revision).clone_with_counters_of(self)
+        Self {
+            required_feature_level: self.required_feature_level.max(reported.required_feature_level),
+            ..choose_newest(self, reported, |cluster| cluster.settings_revision).clone_with_counters_of(self)
+        }
     }
 }
 

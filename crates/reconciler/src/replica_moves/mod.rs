@@ -10,7 +10,6 @@ pub(crate) mod balance;
 use voldrain_api::VolumeHealth;
 use voldrain_types::{Member, MemberKind, NodeId, Role, TargetPhase, TargetStatus, VolumeId};
 
-use crate::growth::list_nodes_to_upgrade;
 use crate::moves::destinations::{choose_stable_destination, is_movable};
 use crate::moves::start_move;
 use crate::placement::{Location, Placement, Reservations, build_placement, choose_node};
@@ -204,10 +203,7 @@ fn apply_pending_size(cluster: &mut ClusterState, id: VolumeId) {
     let volume = &cluster.volumes[&id];
     let Some(size_bytes) = volume.stored.pending_size_bytes else { return };
     match list_nodes_without_space(cluster, volume, size_bytes, &Reservations::default()).first() {
-        None if list_nodes_to_upgrade(cluster, volume).is_empty() => {
-            cluster.update_volume(id, Priority::Command, |record| record.size_bytes = size_bytes)
-        }
-        None => cluster.work.set_timer(id, cluster.now + background::RETRY_INTERVAL),
+        None => cluster.update_volume(id, Priority::Command, |record| record.size_bytes = size_bytes),
         Some(&source) => {
             if build_move_placement(cluster, volume, source).size_bytes == size_bytes {
                 start_replica_move(

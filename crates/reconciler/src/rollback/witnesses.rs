@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use voldrain_types::{Feature, NodeId};
+use voldrain_types::{MIN_FEATURE_LEVEL, NodeId};
 
 use crate::Witnesses;
 use crate::state::{ClusterState, Liveness, Node, Volume, get_quorum_size};
@@ -36,9 +36,7 @@ fn choose_witnesses(cluster: &ClusterState, current: &BTreeSet<NodeId>) -> BTree
                 && node.liveness != Liveness::Lost
     };
     let candidates = cluster.nodes.values().filter(|node| {
-        node.has_feature(Feature::SavedRevisions)
-            && !node.record.disks.is_lost()
-            && (is_running(node) || current.contains(&node.record.id))
+        !node.record.disks.is_lost() && (is_running(node) || current.contains(&node.record.id))
     });
     let (expected, mut others): (Vec<&Node>, Vec<&Node>) = candidates.partition(is_expected);
     others.sort_by_key(|node| (!is_running(node), !current.contains(&node.record.id), node.record.id));
@@ -50,8 +48,9 @@ fn choose_witnesses(cluster: &ClusterState, current: &BTreeSet<NodeId>) -> BTree
 pub fn update_witnesses(cluster: &mut ClusterState) {
     let default = Witnesses::default();
     let current = cluster.record.history.witnesses.as_ref().unwrap_or(&default);
-    // No history can lose a write of a store without volumes.
-    if cluster.record.common_feature_level < Feature::SavedRevisions.get_level()
+    // A node that last ran a release before 0.4.0 has saved no revision. No history can lose a write of a store without
+    // volumes.
+    if cluster.record.common_feature_level < MIN_FEATURE_LEVEL
         || !current.previous_nodes.is_empty() && !cluster.volumes.is_empty()
     {
         return;

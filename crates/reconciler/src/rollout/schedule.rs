@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::{HoldReason, RolloutState};
-use voldrain_types::{Feature, NodeId};
+use voldrain_types::NodeId;
 
 use super::gate::{Gate, is_node_down, is_node_excused};
 use super::hold::{Hold, VolumeCause};
@@ -17,7 +17,7 @@ use super::timers::NodeCondition;
 use super::waves::{WaveRules, choose_waves};
 use super::window::check_window;
 use super::{ACTOR, Pass};
-use crate::drain::blockers::{BlockerCause, iter_refused_nodes};
+use crate::drain::blockers::BlockerCause;
 use crate::drain::dry_run::forecast_drain;
 use crate::state::{ClusterState, Node};
 use crate::{RolloutEntry, RolloutRecord, RolloutStep};
@@ -102,10 +102,8 @@ impl<'a> Availability<'a> {
     pub fn choose_waves(&self, nodes: Vec<NodeId>, wave_size: u32, has_canary: bool) -> Vec<Vec<NodeId>> {
         let control_plane_nodes = &self.control_plane_nodes;
         // A node that stops while no controller leads can show its SIGTERM only by a file that outlasts the reboot.
-        let lacks_stop_marker = nodes
-            .iter()
-            .map(|id| &self.cluster.nodes[id])
-            .any(|node| node.record.has_ephemeral_disks || !node.has_feature(Feature::StopMarker));
+        let lacks_stop_marker =
+            nodes.iter().map(|id| &self.cluster.nodes[id]).any(|node| node.record.has_ephemeral_disks);
         let isolated_nodes = BTreeSet::from_iter(control_plane_nodes.iter().copied().filter(|id| {
             lacks_stop_marker && self.measurements.includes_only_controller(self.cluster, &[*id])
         }));
@@ -114,17 +112,6 @@ impl<'a> Availability<'a> {
             nodes,
             &WaveRules { wave_size: wave_size as usize, has_canary, control_plane_nodes, isolated_nodes },
         )
-    }
-
-    /// Returns an available pending node whose upgrade spares a volume of `hold` the delta that no node can take.
-    fn find_refused_node(&self, rollout: &RolloutRecord, hold: &Hold) -> Option<NodeId> {
-        let volumes = (hold.volumes.iter())
-            .filter(|(_, cause)| matches!(cause, VolumeCause::Blocker(BlockerCause::NoDeltaNode)))
-            .filter_map(|(id, _)| self.cluster.volumes.get(id));
-        volumes.flat_map(|volume| iter_refused_nodes(self.cluster, volume)).find(|&id| {
-            rollout.iter_pending_entries().any(|entry| entry.node == id)
-                && self.describe_wait_reason(rollout, id).is_none()
-        })
     }
 
     /// Returns the number and the nodes of the next wave, unless no pending node is available.
@@ -266,12 +253,8 @@ impl Pass<'_> {
                 format!("{}the rollout waits for its last nodes: {names}", cause.unwrap_or_default());
             return Err(Hold::new(HoldReason::NodesUnavailable, message).with_nodes(nodes));
         };
-        let Err(hold) = self.check_wave(rollout, &nodes) else { return Ok((wave, nodes)) };
-        // It takes the number of the held wave, whose nodes therefore keep their turn.
-        match availability.find_refused_node(rollout, &hold) {
-            Some(id) if self.check_wave(rollout, &[id]).is_ok() => Ok((wave, vec![id])),
-            _ => Err(hold),
-        }
+        self.check_wave(rollout, &nodes)?;
+        Ok((wave, nodes))
     }
 
     fn check_wave(&mut self, rollout: &RolloutRecord, nodes: &[NodeId]) -> Result<(), Hold> {

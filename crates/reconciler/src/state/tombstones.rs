@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
-use voldrain_types::{Feature, HostId, NodeId, StoreRevision, VolumeId};
+use voldrain_types::{HostId, MIN_FEATURE_LEVEL, NodeId, StoreRevision, VolumeId};
 
 use super::ClusterState;
 use super::writes::Priority;
@@ -155,7 +155,7 @@ impl ClusterState {
     /// Adds tombstones for the nodes and hosts that were deleted before release 0.3.0. Call it only once every node has
     /// reported, because it takes each allocated identifier without a record for a deleted one.
     pub fn record_untracked_deletions(&mut self) {
-        if self.tombstones.is_complete || self.iter_nodes_without(Feature::SavedRecords).next().is_some() {
+        if self.tombstones.is_complete || self.record.common_feature_level < MIN_FEATURE_LEVEL {
             return;
         }
         self.tombstones.is_complete = true;

@@ -22,8 +22,6 @@ pub(crate) struct FailureHistory {
     first_failure_at: Timestamp,
     last_failure_at: Timestamp,
     backoff: Backoff<250, 16_000>,
-    /// The last failure of a member was `FailureReason::Refused`.
-    pub is_refused: bool,
 }
 
 impl FailureHistory {
@@ -97,7 +95,6 @@ impl VolumeObservation {
     pub fn record_member_failure(&mut self, node: NodeId, now: Timestamp, health: MemberHealth) {
         let mut failures = self.get_member_failures(node);
         failures.record_failure(now);
-        failures.is_refused = health == MemberHealth::Failed(FailureReason::Refused);
         // A resync would only add load to a disk that has been slow for seconds.
         if health == MemberHealth::Failed(FailureReason::Slow) {
             failures.saturate_backoff();

@@ -9,7 +9,7 @@ use super::remedies::{
     describe_last_resort, describe_remedies, describe_unconfirmed_volume, describe_unproven_replicas,
     is_absent, list_lossless_remedies,
 };
-use crate::drain::blockers::{BlockerCause, iter_blocker_causes, iter_refused_nodes};
+use crate::drain::blockers::{BlockerCause, iter_blocker_causes};
 use crate::redundancy::is_retirement_final;
 use crate::rollback::cold_start::describe_cold_start_wait;
 use crate::rollback::describe_unheard_nodes;
@@ -54,9 +54,8 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
             "no-delta-node",
             format!(
                 "fewer than {} copies would remain, and no other schedulable node can hold a delta replica; \
-                 uncordon, start or add a node, or retire fewer nodes at once{}",
-                record.min_copies,
-                describe_needed_upgrades(cluster, volume).unwrap_or_default()
+                 uncordon, start or add a node, or retire fewer nodes at once",
+                record.min_copies
             ),
         ),
         BlockerCause::EphemeralDisk(node) => (
@@ -147,28 +146,13 @@ fn describe_missing_source(cluster: &ClusterState, volume: &Volume) -> Option<St
 
 /// Returns what a volume that is not healthy waits for.
 pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String> {
-    let description = describe_volume_state(cluster, volume)?;
-    Some(description + &describe_needed_upgrades(cluster, volume).unwrap_or_default())
-}
-
-/// Returns the remedy for `iter_refused_nodes`, as a suffix.
-fn describe_needed_upgrades(cluster: &ClusterState, volume: &Volume) -> Option<String> {
-    let names = cluster.join_node_names(iter_refused_nodes(cluster, volume));
-    (!names.is_empty()).then(|| {
-        format!(
-            "; upgrade {names}, whose release cannot check its replica for writes that the volume has lost"
-        )
-    })
-}
-
-fn describe_volume_state(cluster: &ClusterState, volume: &Volume) -> Option<String> {
     if let Some(description) = describe_quorum_wait(cluster, volume) {
         return Some(description);
     }
     if volume.health == VolumeHealth::Healthy {
         return describe_missing_source(cluster, volume)
             .or_else(|| describe_replica_change(cluster, volume))
-            .or_else(|| describe_pending_growth(cluster, volume));
+            .or_else(|| describe_pending_growth(volume));
     }
     if volume.health == VolumeHealth::Degraded && volume.stored.mismatched_block_count > 0 {
         return Some(format!(

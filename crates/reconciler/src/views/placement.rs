@@ -154,17 +154,11 @@ pub fn build_replica_move(
 }
 
 /// Describes what a growth waits for.
-pub fn describe_pending_growth(cluster: &ClusterState, volume: &Volume) -> Option<String> {
+pub fn describe_pending_growth(volume: &Volume) -> Option<String> {
     let size_bytes = volume.stored.pending_size_bytes?;
-    let condition = match crate::growth::list_nodes_to_upgrade(cluster, volume) {
-        nodes if nodes.is_empty() => "each replica is on a node with that much capacity".to_owned(),
-        nodes => format!(
-            "it is detached or voldrain is upgraded on {}, whose release could shrink a host's device",
-            cluster.join_node_names(nodes.into_iter())
-        ),
-    };
     Some(format!(
-        "it grows to {} once {condition}; `voldrain grow` to its current size cancels that",
+        "it grows to {} once each replica is on a node with that much capacity; `voldrain grow` to its current \
+         size cancels that",
         ByteSize(size_bytes)
     ))
 }

@@ -49,27 +49,6 @@ fn build_empty_disk(index: usize, id: u128) -> DiskClaim {
 }
 
 #[test]
-fn additional_disk_joins_only_once_no_node_runs_an_older_release() {
-    let mut model = Model::new(3, 3);
-    for is_old_release in [true, false] {
-        model.kill_node(1);
-        model.nodes[1].is_old_release = is_old_release;
-        model.start_node(1);
-        model.run_for(Duration::from_secs(2));
-        let claim = DiskClaim { id: DiskId(Uuid::from_u128(77)), ..build_disk(0, None) };
-        let found = voldrain_types::FoundDisk { path: "/a".into(), claim: Some(claim), error: None };
-        model.send_message(0, voldrain_types::control::NodeMessage::DisksFound { disks: vec![found] });
-        model.run_for(Duration::from_secs(1));
-        let status = model.get_node(0).disk_statuses.remove(1);
-        let expected = match is_old_release {
-            true => (api::DiskState::Refused, Some("is refused until node node-1 is upgraded")),
-            false => (api::DiskState::Opening, None),
-        };
-        assert_eq!((status.state, status.message.as_deref()), expected);
-    }
-}
-
-#[test]
 fn deleted_disk_stays_deleted_after_its_path_has_left_the_list() {
     let mut model = Model::new(3, 3);
     model.nodes[0].disk_space = Some(Default::default());

@@ -143,32 +143,6 @@ fn standbys_report_a_growth_once_the_host_has_reported_the_target_as_silent() {
 }
 
 #[test]
-fn attached_volume_grows_only_once_its_nodes_are_upgraded() {
-    let mut model = Model::new(3, 3);
-    model.create_volume(&[0, 1, 2]);
-    model.restart_node_with(2, |node| node.feature_level = Some(1));
-    model.wait_until_healthy();
-    model.grow_volume();
-    model.run_for(60 * SECOND);
-    let volume = model.get_volume();
-    assert_eq!(volume.pending_size_bytes, Some(GROWN_SIZE_BYTES));
-    assert!(volume.message.as_ref().unwrap().contains("upgraded on node-2"), "{:?}", volume.message);
-    model.restart_node_with(2, |node| node.feature_level = None);
-    model.wait_until("it is announced", |model| (0..3).all(|index| model.may_standby_report_growth(index)));
-}
-
-#[test]
-fn detached_volume_grows_on_nodes_of_an_older_release() {
-    let mut model = Model::new(3, 3);
-    model.create_volume(&[0, 1, 2]);
-    model.restart_node_with(2, |node| node.feature_level = Some(1));
-    model.wait_until_healthy();
-    model.grow_volume();
-    model.execute(build_detach(false)).unwrap();
-    model.wait_until("it is announced", |model| model.may_standby_report_growth(0));
-}
-
-#[test]
 fn nodes_of_the_hosts_other_volumes_learn_of_a_detach() {
     let mut model = Model::new(3, 3);
     model.create_volumes(vec![build_spec("volume", &[0, 1]), build_spec("other", &[2])]);

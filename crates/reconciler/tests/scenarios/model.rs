@@ -29,9 +29,7 @@ pub struct ModelNode {
     pub name: String,
     pub failure_domain: String,
     pub is_running: bool,
-    /// It runs release 0.2.0.
-    pub is_old_release: bool,
-    /// Replaces the feature level that `is_old_release` implies.
+    /// Replaces `FEATURE_LEVEL`.
     pub feature_level: Option<u32>,
     /// Each is found and open.
     pub additional_disks: Vec<FoundDisk>,
@@ -45,8 +43,6 @@ pub struct ModelNode {
     pub blocks_outbound_links: bool,
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
-    /// Targets refuse its replicas although its storage works.
-    pub has_refused_replicas: bool,
     pub has_lost_blocks: bool,
     /// Targets report that its replicas time out, its own targets too.
     pub has_replica_timeouts: bool,
@@ -381,12 +377,9 @@ impl Model {
         self.events.extend(transaction.events);
     }
 
-    fn deliver(&mut self, stream: StreamId, mut message: ControllerMessage) {
+    fn deliver(&mut self, stream: StreamId, message: ControllerMessage) {
         let Some(&index) = self.streams.get(&stream) else { return };
         let node = &mut self.nodes[index];
-        if let ControllerMessage::Snapshot { update, .. } | ControllerMessage::Update(update) = &mut message {
-            update.records.retain(|_| !node.is_old_release);
-        }
         let is_snapshot = matches!(message, ControllerMessage::Snapshot { .. });
         let update = match message {
             ControllerMessage::Snapshot { cluster, node: id, update } => {
@@ -520,11 +513,7 @@ impl Model {
                 nvme_endpoint: Endpoint::default(),
                 software_version: "model".into(),
                 is_record_holder: node.inventory.is_record_holder(),
-                feature_level: node.feature_level.unwrap_or(if node.is_old_release {
-                    0
-                } else {
-                    FEATURE_LEVEL
-                }),
+                feature_level: node.feature_level.unwrap_or(FEATURE_LEVEL),
                 disks: vec![node.disk.clone().unwrap_or_else(|| build_disk(index, node.cluster))],
                 has_ephemeral_disks: node.has_ephemeral_disks,
                 inventory: node.refusal.is_some().then(|| node.inventory.clone().into()),
@@ -601,7 +590,7 @@ impl Model {
                 || node.has_replica_timeouts
             {
                 MemberHealth::Failed(FailureReason::Timeout)
-            } else if node.has_failed_storage || node.has_refused_replicas {
+            } else if node.has_failed_storage {
                 MemberHealth::Failed(FailureReason::Refused)
             } else if member.role == Role::Syncing && member.is_full() && self.is_copying_stalled
                 || matches!(node.replica_condition, Some(ReplicaCondition::Incomplete { .. }))

@@ -1,16 +1,17 @@
-//! No daemon of an older release drops a field that it cannot read.
+//! No daemon of an older release drops a field that it cannot read, and what it has stored stays usable.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use uuid::Uuid;
-use voldrain_api::{HoldReason, RolloutAction};
 use voldrain_reconciler::{Record, RecordKey};
-use voldrain_types::{DiskClaim, DiskId, DiskKey, FoundDisk};
+use voldrain_types::{DiskClaim, DiskId, DiskKey, FEATURE_LEVEL, FoundDisk, MIN_FEATURE_LEVEL};
 
 use crate::model::{Model, ModelNode, build_disk};
 use crate::operator::*;
 use crate::store_rollback::wait_for_recovery;
+
+type Store = std::collections::BTreeMap<RecordKey, Vec<u8>>;
 
 pub const DISK_PATH: &str = "/mnt/a";
 
@@ -34,59 +35,56 @@ impl Model {
     }
 }
 
-/// Releases 0.2.0 and 0.3.0 refuse to lead if the first byte of any record is not 2.
-fn can_older_controller_lead(model: &Model) -> bool {
-    model.store.values().all(|bytes| bytes[0] == 2)
+/// Returns `store` as it was when only `upgraded_count` nodes had run a later release than 0.3.0.
+pub fn convert_to_release_0_3_0(store: &Store, upgraded_count: usize) -> Store {
+    let convert_record = |bytes: &Vec<u8>| {
+        let mut record = Record::decode(bytes).unwrap();
+        match &mut record {
+            Record::Cluster(cluster) => (cluster.common_feature_level, cluster.history.witnesses) = (1, None),
+            Record::Node(node) if node.id.0 as usize > upgraded_count => node.feature_level = 1,
+            _ => {}
+        }
+        record.encode()
+    };
+    store.iter().map(|(key, bytes)| (*key, convert_record(bytes))).collect()
 }
 
-/// Returns a cluster whose nodes have never run a later release than 0.3.0.
-pub fn create_previous_cluster(node_count: usize) -> Model {
-    let mut model = Model::new(0, 1);
-    for index in 0..node_count {
-        model.nodes.push(ModelNode::default());
-        model.nodes[index].name = get_name(index);
-        model.restart_node_with(index, |node| node.feature_level = Some(1));
-    }
-    model
+/// Release 0.4.0 refuses to lead if the first byte of any record is above 3.
+fn can_release_0_4_0_lead(model: &Model) -> bool {
+    model.store.values().all(|bytes| bytes[0] <= 3)
+}
+
+/// Restarts node 2 with `feature_level`, and returns why it is refused.
+fn find_refusal(model: &mut Model, feature_level: u32) -> Option<String> {
+    model.restart_node_with(2, |node| node.feature_level = Some(feature_level));
+    (!model.get_node(2).online).then(|| model.nodes[2].refusal.clone().expect("the node is refused"))
 }
 
 #[test]
-fn older_controller_can_lead_until_every_node_is_upgraded_and_never_afterwards() {
-    let mut model = create_previous_cluster(3);
+fn node_of_a_release_before_0_4_0_is_refused_with_the_upgrade_step() {
+    let mut model = Model::new(3, 3);
+    for feature_level in 0..MIN_FEATURE_LEVEL {
+        let refusal = find_refusal(&mut model, feature_level).unwrap();
+        assert!(refusal.contains("stop all nodes, upgrade them"), "{refusal}");
+    }
+}
+
+#[test]
+fn daemons_of_release_0_4_0_are_refused_only_once_a_newer_feature_is_required() {
+    let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
-    for index in 0..3 {
-        assert!(can_older_controller_lead(&model), "{index} nodes are upgraded");
-        model.restart_node_with(index, |node| node.feature_level = None);
-    }
-    assert!(!can_older_controller_lead(&model));
-    model.restart_node_with(0, |node| node.feature_level = Some(1));
+    assert_eq!(find_refusal(&mut model, MIN_FEATURE_LEVEL), None);
+    assert_eq!(find_refusal(&mut model, FEATURE_LEVEL), None);
+    assert!(can_release_0_4_0_lead(&model));
+
+    let bytes = model.store.get_mut(&RecordKey::Cluster).unwrap();
+    let Ok(Record::Cluster(mut cluster)) = Record::decode(bytes) else { panic!("the record is invalid") };
+    cluster.required_feature_level = FEATURE_LEVEL;
+    *bytes = Record::Cluster(cluster).encode();
     model.restart_controller();
-    model.wait_until_healthy();
-    assert!(!can_older_controller_lead(&model));
-}
-
-#[test]
-fn older_controller_cannot_lead_once_an_upgraded_node_has_an_additional_disk() {
-    let mut model = create_previous_cluster(3);
-    model.add_disk(0);
-    assert!(can_older_controller_lead(&model));
-    model.restart_node_with(0, |node| node.feature_level = None);
-    assert!(!can_older_controller_lead(&model));
-}
-
-#[test]
-fn node_of_release_0_2_0_is_refused_once_a_disk_is_recorded() {
-    let mut model = Model::new(2, 2);
-    model.add_disk(0);
-    model.nodes.push(ModelNode::default());
-    model.nodes[2].name = get_name(2);
-    for index in [1, 2] {
-        model.restart_node_with(index, |node| node.is_old_release = true);
-        let refusal = model.nodes[index].refusal.clone().expect("the node is refused");
-        assert!(refusal.contains("upgrade"), "{refusal}");
-        model.restart_node_with(index, |node| node.is_old_release = false);
-        assert!(model.get_node(index).online);
-    }
+    let refusal = find_refusal(&mut model, MIN_FEATURE_LEVEL).unwrap();
+    assert!(refusal.contains("uses features of level 3: upgrade it"), "{refusal}");
+    assert!(!can_release_0_4_0_lead(&model));
 }
 
 fn list_member_disks(model: &Model) -> Vec<DiskKey> {
@@ -123,67 +121,4 @@ fn inventory_of_release_0_2_0_erases_no_disk_of_a_member() {
         wait_for_recovery(&mut model);
         assert_eq!(list_member_disks(&model), expected, "{is_in_backup} {is_old_inventory_first}");
     }
-}
-
-#[test]
-fn volume_advises_the_upgrade_of_a_node_whose_replica_is_refused() {
-    let mut model = create_previous_cluster(3);
-    model.create_volume(&[0, 1, 2]);
-    model.change_node(2, |node| node.has_refused_replicas = true);
-    for _ in 0..2 {
-        model.run_for(Duration::from_secs(90));
-        let message = model.get_volume().message.unwrap();
-        assert!(message.contains("upgrade node-2"), "{message}");
-        model.restart_controller();
-    }
-    model.restart_node_with(2, |node| (node.feature_level, node.has_refused_replicas) = (None, false));
-    model.wait_until_healthy();
-    assert_eq!(model.get_volume().message, None);
-}
-
-#[test]
-fn retirement_advises_the_upgrade_of_a_node_whose_replica_is_refused() {
-    let mut model = create_previous_cluster(3);
-    model.create_volume(&[0, 1, 2]);
-    model.change_node(2, |node| node.has_refused_replicas = true);
-    model.run_for(Duration::from_secs(90));
-    model.drain(&[1], "upgrade", true);
-    model.run_for(Duration::from_secs(5));
-    let blockers = format!("{:?}", model.core.get_drain(&get_name(1)).unwrap().blockers);
-    assert!(blockers.contains("upgrade node-2"), "{blockers}");
-}
-
-#[test]
-fn rollout_takes_the_node_whose_replica_is_refused_first() {
-    let mut model = create_previous_cluster(3);
-    model.create_volume(&[0, 1, 2]);
-    model.change_node(2, |node| node.has_refused_replicas = true);
-    model.run_for(Duration::from_secs(90));
-    model.start_rollout(1);
-    model.run_for(Duration::from_secs(60));
-    let ready_nodes = model.list_nodes_in_phase(voldrain_api::RolloutNodePhase::Ready);
-    assert_eq!(ready_nodes, [2], "the rollout waits in an earlier wave");
-    model.restart_controller();
-    (model.nodes[2].feature_level, model.nodes[2].has_refused_replicas) = (None, false);
-    assert_eq!(model.finish_rollout(), [[2], [1], [0]]);
-}
-
-#[test]
-fn replica_that_is_refused_in_mid_rollout_holds_the_gate_until_that_is_accepted() {
-    let mut model = create_previous_cluster(3);
-    model.create_volume(&[0, 1, 2]);
-    model.start_rollout(1);
-    let first_node = model.wait_for_wave()[0];
-    let refused_node = if first_node == 2 { 0 } else { 2 };
-    model.stop_wave(&[first_node]);
-    model.update_rollout(RolloutAction::Pause).unwrap();
-    model.start_node(first_node);
-    model.wait_until_healthy();
-    model.change_node(refused_node, |node| node.has_refused_replicas = true);
-    model.run_for(Duration::from_secs(10));
-    model.update_rollout(RolloutAction::Resume).unwrap();
-    let hold = format!("{:?}", model.expect_hold(HoldReason::Redundancy));
-    assert!(hold.contains(&format!("upgrade node-{refused_node}")), "{hold}");
-    model.update_rollout(RolloutAction::Accept).unwrap();
-    assert_eq!(model.wait_for_wave(), [refused_node]);
 }

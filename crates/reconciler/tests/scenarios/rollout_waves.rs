@@ -319,12 +319,9 @@ fn machine_of_the_only_etcd_member_is_ok_to_stop_only_once_it_is_retired() {
 /// Such a node could not show that it got SIGTERM, so the exit code 255 would fail its command.
 #[test]
 fn machine_of_the_only_controller_shares_no_wave_with_a_node_that_keeps_no_stop_marker() {
-    for (has_ephemeral_disks, feature_level, expected) in
-        [(false, None, 3), (true, None, 1), (false, Some(1), 1)]
-    {
+    for (has_ephemeral_disks, expected) in [(false, 3), (true, 1)] {
         let mut model = Model::new(6, 6);
-        (model.nodes[1].has_ephemeral_disks, model.nodes[1].feature_level) =
-            (has_ephemeral_disks, feature_level);
+        model.nodes[1].has_ephemeral_disks = has_ephemeral_disks;
         model.kill_node(1);
         model.start_node(1);
         model.run_for(Duration::from_secs(10));

@@ -323,11 +323,11 @@ fn volume_that_is_deleted_after_a_recovery_is_not_adopted_from_an_old_disk_by_a_
 #[test]
 fn fields_that_an_older_node_drops_are_kept() {
     run_with_and_without_backup(|model, backup| {
-        model.nodes[3].is_old_release = true;
-        restart_nodes(model, [3]);
         model.apply(vec![api::VolumeSpec { max_iops: Some(500), ..build_spec("volume", &[]) }]).unwrap();
         model.execute(Command::SetBackground(api::BackgroundRequest { paused: true })).unwrap();
         model.run_for(Duration::from_secs(1));
+        // Release 0.2.0 saved no records.
+        model.nodes[3].inventory.records.clear();
         for record in model.nodes[3].inventory.volumes.values_mut() {
             std::sync::Arc::make_mut(record).rate_limits = Default::default();
         }

@@ -450,16 +450,3 @@ fn secret_that_was_set_after_the_backup_refuses_the_host_until_a_running_node_re
     assert_eq!(get_secret(&model), Some(secret.into()));
     assert!(!has_warning(&model, "its secret changed after the backup"));
 }
-
-#[test]
-fn warning_names_the_nodes_of_an_older_release_until_they_are_upgraded() {
-    let mut model = create_cluster(3);
-    for is_old_release in [true, false] {
-        model.kill_node(1);
-        model.nodes[1].is_old_release = is_old_release;
-        model.start_node(1);
-        model.run_for(Duration::from_secs(5));
-        model.restart_controller();
-        assert_eq!(has_warning(&model, "upgrade node-1:"), is_old_release);
-    }
-}

@@ -9,7 +9,7 @@ use voldrain_types::ReplicaCondition;
 
 use crate::cold_start::{LONG_TIME, REMEDY, build_replacement, create_cluster};
 use crate::model::{Model, ModelNode};
-use crate::older_releases::create_previous_cluster;
+use crate::older_releases::convert_to_release_0_3_0;
 use crate::operator::*;
 use crate::saved_records::kill_nodes;
 use crate::store_rollback::has_warning;
@@ -354,11 +354,10 @@ fn evacuated_nodes_are_not_needed_for_a_quorum() {
 }
 
 fn cut_power_beside_absent_node_of_release_0_3_0() -> Model {
-    let mut model = create_previous_cluster(6);
+    let mut model = Model::new(6, 6);
     model.create_volume(&[2, 0, 1]);
-    (0..5).for_each(|index| model.restart_node_with(index, |node| node.feature_level = None));
     model.run_for(Duration::from_secs(10));
-    model.restart_on_store(model.store.clone(), &[], &[0, 1, 2, 3, 4]);
+    model.restart_on_store(convert_to_release_0_3_0(&model.store, 5), &[], &[0, 1, 2, 3, 4]);
     model
 }
 
@@ -381,22 +380,6 @@ fn wait_for_a_node_of_release_0_3_0_ends_with_its_report_or_an_override() {
         remedy(&mut model);
         model.wait_until("the volume serves", |model| model.get_volume().ready);
     }
-}
-
-#[test]
-fn restart_of_the_controller_in_a_wave_of_the_upgrade_beside_a_dead_node_delays_nothing() {
-    let mut model = create_previous_cluster(6);
-    model.create_volume(&[2, 0, 1]);
-    model.restart_node_with(3, |node| node.feature_level = None);
-    model.kill_node(5);
-    model.drain(&[0], "upgrade", true);
-    model.wait_for_state(&[0], NodeState::Retired);
-    model.kill_node(0);
-    model.start_cold_controller(&[0]);
-    model.restart_node_with(0, |node| node.feature_level = None);
-    model.uncordon(&[0], "upgrade");
-    model.wait_until_healthy();
-    assert!(!has_warning(&model, REMEDY));
 }
 
 /// See the known issues in README.md.
@@ -456,15 +439,22 @@ fn rollback_to_before_an_override_of_the_quorum_waits_for_the_last_node() {
     check_rollback_beside_last_node(create_settled_cluster(6), Model::assume_store_current);
 }
 
+impl Model {
+    /// Lets the history continue on fewer than half of the nodes, as it could before every node ran 0.4.0.
+    fn continue_without_quorum(&mut self) {
+        self.run_for(Duration::from_secs(10));
+        self.assume_store_current();
+    }
+}
+
 /// Rolls the store and node 2 back to a time at which `upgraded_count` of six nodes ran 0.4.0.
 fn check_rollback_into_the_upgrade(upgraded_count: usize) {
-    let mut model = create_previous_cluster(6);
+    let mut model = Model::new(6, 6);
     model.create_volume(&[2, 0, 1]);
-    (0..upgraded_count).for_each(|index| model.restart_node_with(index, |node| node.feature_level = None));
-    model.wait_until_healthy();
-    let (backup, epoch) = (model.store.clone(), model.get_volume().epoch);
+    let (backup, epoch) = (convert_to_release_0_3_0(&model.store, upgraded_count), model.get_volume().epoch);
     let inventory = model.nodes[2].inventory.clone();
     kill_nodes(&mut model, [0, 1, 4, 5]);
+    model.continue_without_quorum();
     model.wait_until("a delta replaces the members", Model::has_dropped_nodes_0_and_1);
     model.roll_back_inventory(2, inventory);
     model.restart_on_store(backup, &[], &[0, 1, 2, 4, 5]);
@@ -483,13 +473,14 @@ fn rollback_to_the_middle_of_the_upgrade_waits_for_the_last_node() {
 
 #[test]
 fn rollback_to_before_the_upgrade_waits_for_a_member_that_may_have_continued_alone() {
-    let mut model = create_previous_cluster(6);
+    let mut model = Model::new(6, 6);
     model.create_volume(&[2, 0, 1]);
-    let (backup, epoch) = (model.store.clone(), model.get_volume().epoch);
+    let (backup, epoch) = (convert_to_release_0_3_0(&model.store, 0), model.get_volume().epoch);
     model.freeze_two_members();
     model.freeze_nodes(3..6);
     (3..6).for_each(|index| model.close_stream(index));
     model.request_one_copy();
+    model.continue_without_quorum();
     model.wait_until("node 2 serves alone", Model::has_dropped_nodes_0_and_1);
     model.kill_node(2);
     (0..6).for_each(|index| model.change_node(index, |node| node.frozen_since = None));
@@ -497,21 +488,6 @@ fn rollback_to_before_the_upgrade_waits_for_a_member_that_may_have_continued_alo
     model.start_cold_controller(&[]);
     model.run_for(LONG_TIME);
     model.assert_volume_waits(epoch, "node-2");
-}
-
-#[test]
-fn upgrade_of_the_controller_beside_a_dead_node_delays_nothing() {
-    let mut model = create_previous_cluster(6);
-    model.create_volume(&[2, 0, 1]);
-    model.kill_node(5);
-    model.run_for(Duration::from_secs(10));
-    model.start_cold_controller(&[0]);
-    model.run_for(Duration::from_secs(10));
-    for index in 0..3 {
-        model.restart_node_with(index, |node| node.feature_level = None);
-        model.wait_until_healthy();
-    }
-    assert!(!has_warning(&model, REMEDY));
 }
 
 /// Returns seven nodes and a volume with `min_copies` 1, of which only the stale replica on node 0 is reachable.
@@ -594,15 +570,4 @@ fn retired_and_lost_nodes_are_not_needed_for_a_quorum() {
         kill_nodes(&mut model, 0..2);
         model.wait_until("a delta replaces the members", Model::has_dropped_nodes_0_and_1);
     }
-}
-
-#[test]
-fn cluster_with_a_node_of_release_0_3_0_needs_no_quorum() {
-    let mut model = create_previous_cluster(6);
-    model.create_volume(&[2, 0, 1]);
-    model.restart_node_with(2, |node| node.feature_level = None);
-    model.run_for(Duration::from_secs(10));
-    kill_nodes(&mut model, [0, 1, 4, 5]);
-    model.run_for(LONG_TIME);
-    assert!(model.has_dropped_nodes_0_and_1());
 }

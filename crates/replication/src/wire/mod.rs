@@ -14,8 +14,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use voldrain_schema::DecodeError;
 
 /// The newest and the oldest version of the messages that this release supports. A link uses the newest
-/// version that both of its ends support.
-pub const PROTOCOL_VERSION: u16 = 2;
+/// version that both of its ends support. Release 0.4.0 supports version 2.
+pub const PROTOCOL_VERSION: u16 = 3;
 pub const MIN_PROTOCOL_VERSION: u16 = 2;
 
 /// Above the largest message, which is a tail of one window.

@@ -101,6 +101,7 @@ fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
     let history = convert_history(&cluster);
     ClusterRecord {
         common_feature_level: 0,
+        required_feature_level: 0,
         is_background_paused: false,
         settings_revision: Default::default(),
         is_balancing_replicas: false,

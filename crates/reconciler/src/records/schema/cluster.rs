@@ -17,6 +17,7 @@ define_schema! {
         110 => unbalanced_nodes: Vec<u32>,
         51 => settings_revision: u64,
         120 => common_feature_level: u32,
+        200 => required_feature_level: u32,
         8 => history: StoreHistory,
     }
 
