@@ -79,6 +79,7 @@ Each entry records one design decision: the problem, every option with its numbe
 ## Drains, placement and rollouts
 
 - [Wave planning](wave-planning.md)
+- [Upgrade groups](upgrade-groups.md)
 - [Pacing and committing a drain](drain-pacing.md)
 - [Retirement belongs to a label](retirement-by-label.md)
 - [Replica moves](replica-moves.md)

@@ -81,6 +81,9 @@ pub struct DrainPlan {
     pub copy_volumes: Vec<String>,
     /// Volumes that need a delta replica when the nodes retire.
     pub delta_volumes: Vec<String>,
+    /// The volumes with three or more replicas that keep only one full replica while the nodes are down.
+    #[serde(default)]
+    pub exposed_volumes: Vec<String>,
     pub blockers: Vec<Blocker>,
 }
 

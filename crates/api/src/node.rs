@@ -57,6 +57,9 @@ pub struct Node {
     /// Replicas on this node that are stale or syncing.
     pub out_of_sync_replica_count: u64,
     pub failure_domain: String,
+    /// The nodes of one group share no volume, and a rollout restarts them together. `null` just after the node has joined.
+    #[serde(default)]
+    pub upgrade_group: Option<u32>,
     pub capacity_bytes: u64,
     /// The sum of the sizes of its full replicas.
     pub allocated_bytes: u64,

@@ -50,6 +50,9 @@ pub struct Background {
     pub replica_move_count: u64,
     /// Volumes with two replicas in one failure domain, although another domain has none.
     pub shared_domain_volume_count: u64,
+    /// Volumes with two replicas in different failure domains of one upgrade group.
+    #[serde(default)]
+    pub shared_group_volume_count: u64,
     pub verification_count: u64,
 }
 

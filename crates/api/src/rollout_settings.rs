@@ -31,6 +31,8 @@ pub struct RolloutSettings {
     pub max_latency_ms: Option<u64>,
     /// How many more volumes than at the start may lack a replica. Default: 0.1% of all.
     pub max_degraded_volumes: Option<u64>,
+    /// How many volumes one wave may leave with a single full replica. Waves shrink to meet it. Default: no limit.
+    pub max_exposed_volumes: Option<u64>,
     /// Applies until the next request that starts or resumes the rollout.
     pub health_gate_disabled: bool,
     /// Node names, host names or addresses of machines that run a controller or an etcd member. Added to the
@@ -101,6 +103,9 @@ pub struct PlannedWave {
     pub nodes: Vec<String>,
     /// The volumes that depend on a delta replica during the wave.
     pub delta_volumes: Vec<String>,
+    /// The volumes with three or more replicas that keep only one full replica during the wave.
+    #[serde(default)]
+    pub exposed_volumes: Vec<String>,
     /// The volumes that lie wholly inside the wave, and get a replica outside it first.
     pub copy_volumes: Vec<String>,
     pub copy_bytes: u64,

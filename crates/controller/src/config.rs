@@ -245,6 +245,7 @@ fn validate_policy(policy: &voldrain_reconciler::Config) -> Result<()> {
     let pacing = &policy.pacing;
     for (key, value, minimum) in [
         ("max_resyncs_per_node", policy.max_resyncs_per_node, 1),
+        ("upgrade_group_size", policy.upgrade_group_size, 1),
         ("pacing.min_window", pacing.min_window, 1),
         ("pacing.initial_window", pacing.initial_window, pacing.min_window),
         ("pacing.max_window", pacing.max_window, pacing.initial_window),

@@ -46,6 +46,8 @@ pub struct Config {
     pub batch_interval: Duration,
     /// Resyncs that start on one node at a time.
     pub max_resyncs_per_node: usize,
+    /// The most nodes of several failure domains in one upgrade group. 1 turns the groups off.
+    pub upgrade_group_size: usize,
     /// A transaction ends with the record that exceeds this. etcd's limit is 1.5 MiB by default.
     #[serde(skip)]
     pub max_transaction_record_bytes: usize,
@@ -79,6 +81,7 @@ impl Default for Config {
             prepare_timeout: Duration::from_secs(2),
             batch_interval: Duration::from_millis(25),
             max_resyncs_per_node: 64,
+            upgrade_group_size: 10,
             max_transaction_record_bytes: 512 << 10,
             pacing: PacingConfig::default(),
         }

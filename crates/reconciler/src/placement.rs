@@ -1,4 +1,4 @@
-//! Chooses nodes and disks for new replicas: in distinct failure domains, within capacity, least full first.
+//! Chooses nodes and disks for new replicas: in distinct failure domains and upgrade groups, within capacity, least full first.
 //!
 //! A choice compares a small random sample, so its cost does not grow with the fleet. It scans all
 //! nodes only if the sample has no node without a drawback.
@@ -23,7 +23,7 @@ pub(crate) struct Placement {
     pub is_delta: bool,
     /// Nodes that hold a member already.
     pub excluded_nodes: SmallVec<[NodeId; 8]>,
-    /// Nodes whose failure domains should be avoided.
+    /// Nodes whose failure domains and upgrade groups should be avoided.
     pub peer_nodes: SmallVec<[NodeId; 8]>,
     /// Nodes on which the volume recently failed.
     pub avoided_nodes: SmallVec<[NodeId; 2]>,
@@ -151,14 +151,36 @@ pub fn get_placeable_bytes(node: &Node) -> u64 {
     node.iter_disks().map(|disk| get_placeable_disk_bytes(node, disk)).fold(0, u64::saturating_add)
 }
 
-/// Counts the other nodes of `peer_nodes` that are in the failure domain of `node`.
-pub fn count_shared_domains(cluster: &ClusterState, peer_nodes: &[NodeId], node: NodeId) -> usize {
-    let get_domain = |id: &NodeId| &cluster.nodes[id].record.failure_domain;
-    let domain = get_domain(&node);
-    peer_nodes
-        .iter()
-        .filter(|&peer| *peer != node && !domain.is_empty() && get_domain(peer) == domain)
-        .count()
+/// The drawbacks of a node for one replica, in the order of their importance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Penalty {
+    /// A lack of free space, which only an overcommitted disk may have.
+    lacks_space: bool,
+    /// The volume has recently failed there.
+    is_avoided: bool,
+    /// The other replicas in its failure domain.
+    pub shared_domain_count: usize,
+    /// The other replicas in other domains of its upgrade group.
+    pub shared_group_count: usize,
+}
+
+impl Penalty {
+    pub const NONE: Self =
+        Self { lacks_space: false, is_avoided: false, shared_domain_count: 0, shared_group_count: 0 };
+
+    /// Counts the other nodes of `peer_nodes` that fail or are restarted together with `id`.
+    pub fn from_peers(cluster: &ClusterState, peer_nodes: &[NodeId], id: NodeId) -> Self {
+        let (node, mut penalty) = (&cluster.nodes[&id], Self::NONE);
+        for peer in peer_nodes.iter().filter(|&peer| *peer != id).map(|peer| &cluster.nodes[peer]) {
+            if peer.get_domain_key() == node.get_domain_key() {
+                penalty.shared_domain_count += 1;
+            } else if peer.record.upgrade_group.is_some_and(|group| node.record.upgrade_group == Some(group))
+            {
+                penalty.shared_group_count += 1;
+            }
+        }
+        penalty
+    }
 }
 
 pub fn choose_node(
@@ -170,7 +192,9 @@ pub fn choose_node(
     if node_count > 2 * SAMPLE_SIZE {
         let sample: [NodeId; SAMPLE_SIZE] =
             std::array::from_fn(|_| cluster.index.node_ids[cluster.rng.random_range(0..node_count)]);
-        if let Some((node, 0)) = find_best_node(cluster, placement, reservations, sample.into_iter()) {
+        if let Some((node, Penalty::NONE)) =
+            find_best_node(cluster, placement, reservations, sample.into_iter())
+        {
             return Some(node);
         }
     }
@@ -186,8 +210,7 @@ pub fn find_best_node(
     placement: &Placement,
     reservations: &Reservations,
     ids: impl Iterator<Item = NodeId>,
-) -> Option<(Location, usize)> {
-    let peer_count = placement.peer_nodes.len();
+) -> Option<(Location, Penalty)> {
     let mut best = None;
     for node in ids.filter_map(|id| cluster.nodes.get(&id)) {
         let id = node.record.id;
@@ -195,7 +218,7 @@ pub fn find_best_node(
         let cost =
             (delta_count, reservations.get_fill(node, placement.size_bytes).to_bits(), node.index.load_iops);
         // Most nodes would lose even without a drawback, so their disks and domains are not examined.
-        if best.is_some_and(|(best_rank, _)| best_rank <= (0, false, cost))
+        if best.is_some_and(|(best_rank, _)| best_rank <= (Penalty::NONE, false, cost))
             || !node.is_schedulable()
             || placement.excluded_nodes.contains(&id)
         {
@@ -203,10 +226,9 @@ pub fn find_best_node(
         }
         let Some(disk) = reservations.choose_disk(node, placement) else { continue };
         let (lacks_space, is_overfull, _) = reservations.get_disk_cost(node, disk, placement);
-        // Any node that has the space is better than one that lacks it.
-        let penalty = count_shared_domains(cluster, &placement.peer_nodes, id)
-            + peer_count * usize::from(placement.avoided_nodes.contains(&id))
-            + (2 * peer_count + 1) * usize::from(lacks_space);
+        let is_avoided = placement.avoided_nodes.contains(&id);
+        let penalty =
+            Penalty { lacks_space, is_avoided, ..Penalty::from_peers(cluster, &placement.peer_nodes, id) };
         let rank = (penalty, is_overfull, cost);
         if best.is_none_or(|(best_rank, _)| rank < best_rank) {
             best = Some((rank, Location { node: id, disk }));
@@ -299,7 +321,7 @@ pub fn place_member(
         .filter(|_| kind == MemberKind::Full && cluster.nodes[&record.target_node].is_draining());
     let path_nodes = host.map(|attachment| cluster.publisher.list_path_nodes(attachment.host));
     match find_best_node(cluster, &placement, &reservations, path_nodes.into_iter().flatten()) {
-        Some((node, 0)) => Some(node),
+        Some((node, Penalty::NONE)) => Some(node),
         _ => choose_node(cluster, &placement, &reservations),
     }
 }

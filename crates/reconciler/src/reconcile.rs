@@ -181,6 +181,7 @@ impl Reconciler {
     }
 
     fn start_background_work(&mut self) {
+        self.upgrade_groups.advance(&mut self.cluster);
         self.background_moves.advance(&mut self.cluster);
         for id in self
             .verification_schedule

@@ -61,6 +61,8 @@ pub struct NodeRecord {
     pub name: String,
     pub run: RunId,
     pub failure_domain: String,
+    /// `None` until the leader has assigned one. It has no version, because any value is safe.
+    pub upgrade_group: Option<u32>,
     pub capacity_bytes: u64,
     pub shard_count: u16,
     pub replication_endpoint: Endpoint,
@@ -145,6 +147,7 @@ impl NodeRecord {
         self.name = hello.name;
         self.run = hello.run;
         self.has_ephemeral_disks = hello.has_ephemeral_disks;
+        self.upgrade_group.take_if(|_| self.failure_domain != hello.failure_domain);
         self.failure_domain = hello.failure_domain;
         self.capacity_bytes = hello.capacity_bytes;
         self.shard_count = hello.shard_count;

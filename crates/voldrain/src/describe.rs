@@ -52,6 +52,7 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
             ("Retire labels", format_list(&node.retire_labels)),
             ("Evacuating", format_boolean(node.evacuating)),
             ("Failure domain", node.failure_domain),
+            ("Upgrade group", format_list(node.upgrade_group.map(|group| group.to_string()))),
             ("Targets", format!("{} ({} IOPS)", node.target_count, node.load_iops)),
             ("Replicas", format!("{} ({} out of sync)", node.replica_count, node.out_of_sync_replica_count)),
             ("Allocated", allocation),

@@ -272,6 +272,7 @@ pub fn print_plan(context: &Context, plan: &DrainPlan) -> Result<()> {
             ("Move count", plan.moves.len().to_string()),
             ("Need a full copy", format_short_list(&plan.copy_volumes)),
             ("Need a delta replica", format_short_list(&plan.delta_volumes)),
+            ("Keep one full replica", format_short_list(&plan.exposed_volumes)),
         ]) + &format_short_section("Moves", &plan.moves)
             + &format_short_section("Destinations", &destinations)
             + &format_short_section("Blockers", &plan.blockers)

@@ -82,6 +82,7 @@ impl PlacementCommand {
                         ("Balancing", format_boolean(state.balancing)),
                         ("Replica moves", state.replica_move_count.to_string()),
                         ("Volumes to repair", state.shared_domain_volume_count.to_string()),
+                        ("Volumes to regroup", state.shared_group_volume_count.to_string()),
                         ("Verifications", state.verification_count.to_string()),
                     ])
                 })

@@ -42,7 +42,10 @@ pub struct RunArgs {
     /// Make the first wave a single node
     #[arg(long)]
     canary: bool,
-    /// Show the waves, their deltas and copies, and the expected duration. Change nothing
+    /// Shrink or hold a wave that would leave more volumes than this with one full replica [default: no limit]
+    #[arg(long, value_name = "COUNT")]
+    max_exposed_volumes: Option<u64>,
+    /// Show the waves, their exposed volumes, deltas and copies, and the expected duration. Change nothing
     #[arg(long)]
     dry_run: bool,
     /// A node whose machine runs a controller or an etcd member, if its name and address do not show that.
@@ -127,6 +130,7 @@ impl RunArgs {
                 max_pause_ms: convert(self.max_pause),
                 max_latency_ms: convert(self.max_latency),
                 max_degraded_volumes: self.max_degraded_volumes,
+                max_exposed_volumes: self.max_exposed_volumes,
                 health_gate_disabled: self.no_health_gate,
                 daemon_only: self.daemon_only,
                 control_plane_hosts: [
@@ -166,6 +170,7 @@ fn print_retired_nodes(rollout: &Rollout) {
 
 define_table!(PlannedWave, |wave| {
     "WAVE" => wave.wave,
+    "EXPOSED" => wave.exposed_volumes.len(),
     "DELTAS" => wave.delta_volumes.len(),
     "COPIES" => wave.copy_volumes.len(),
     "NODES" => format_list(&wave.nodes),
@@ -188,6 +193,10 @@ fn format_plan(plan: &RolloutPlan, window: Option<Duration>) -> String {
     let fields = [
         ("Wave count", wave_count.to_string()),
         ("Expected duration", format!("{} ({basis})", format_time(plan.expected_duration_ms))),
+        (
+            "Exposed volumes",
+            plan.waves.iter().map(|wave| wave.exposed_volumes.len()).sum::<usize>().to_string(),
+        ),
         ("Need a delta replica", list_volumes(|wave| &wave.delta_volumes)),
         ("Need a full copy", list_volumes(|wave| &wave.copy_volumes)),
         ("Copied at most", format_size(plan.waves.iter().map(|wave| wave.copy_bytes).sum())),

@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use voldrain_api::{
-    Capacity, Certificate, ClusterSummary, Distribution, Drain, HoldReason, NodeQuery, NodeState,
+    Background, Capacity, Certificate, ClusterSummary, Distribution, Drain, HoldReason, NodeQuery, NodeState,
     RolloutState, SlowCause,
 };
 
@@ -74,7 +74,7 @@ struct ClusterMetrics {
     slow_volumes: SlowVolumeCounts,
     /// The cluster's comes first.
     capacities: Vec<Capacity>,
-    shared_domain_volume_count: u64,
+    background: Background,
     faulty_disk_count: u64,
 }
 
@@ -85,7 +85,7 @@ impl ClusterMetrics {
             slow_volumes,
             faulty_disk_count: state.reconciler.count_faulty_disks(),
             capacities: state.reconciler.list_capacities(),
-            shared_domain_volume_count: state.reconciler.get_background().shared_domain_volume_count,
+            background: state.reconciler.get_background(),
             summary: state.build_summary(),
             node_states: state.reconciler.iter_nodes(&NodeQuery::default()).map(|node| node.state).collect(),
             rollout_states: rollouts.iter().map(|rollout| rollout.state).collect(),
@@ -105,7 +105,8 @@ impl ClusterMetrics {
             ("disks_faulty", "Disks of online nodes that are missing, refused, hung or failed.", self.faulty_disk_count),
             ("hosts", "Known hosts.", summary.host_count),
             ("volumes_with_delta", "Volumes that have a delta replica.", volumes.with_delta),
-            ("volumes_sharing_failure_domain", "Volumes with two replicas in one failure domain.", self.shared_domain_volume_count),
+            ("volumes_sharing_failure_domain", "Volumes with two replicas in one failure domain.", self.background.shared_domain_volume_count),
+            ("volumes_sharing_upgrade_group", "Volumes with two replicas in different failure domains of one upgrade group.", self.background.shared_group_volume_count),
             ("replicas_out_of_sync", "Replicas that are stale or syncing.", summary.out_of_sync_replica_count),
             ("moves_pending", "Planned moves that are queued or in flight.", summary.pending_move_count),
             ("store_rolled_back", "1 while the store is older than what nodes have seen.", summary.store_rollback.is_some().into()),

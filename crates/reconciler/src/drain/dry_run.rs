@@ -10,7 +10,8 @@ use crate::moves::destinations::list_destinations;
 use crate::moves::planning::plan_destinations;
 use crate::placement::{Reservations, build_placement, find_best_node};
 use crate::redundancy::{
-    Shortfall, count_missing_deltas, find_shortfall, is_ephemeral_disk_needed, is_member_leaving,
+    Shortfall, count_missing_deltas, find_shortfall, is_ephemeral_disk_needed, is_exposed_by_wave,
+    is_member_leaving,
 };
 use crate::state::{ClusterState, Volume};
 
@@ -33,6 +34,11 @@ pub(crate) enum StopEffect {
 
 pub fn collect_volumes(cluster: &ClusterState, nodes: &[NodeId]) -> BTreeSet<VolumeId> {
     nodes.iter().flat_map(|id| cluster.nodes[id].index.volumes.iter().copied()).collect()
+}
+
+pub fn list_exposed_volumes(cluster: &ClusterState, wave: &[NodeId]) -> Vec<VolumeId> {
+    let volumes = collect_volumes(cluster, wave).into_iter();
+    volumes.filter(|id| is_exposed_by_wave(cluster, &cluster.volumes[id], wave)).collect()
 }
 
 /// The nodes for copies are estimates, because the real placement takes a random sample. The rest is exact.

@@ -56,6 +56,7 @@ impl NodeRecord {
             label_floor: Default::default(),
             is_evacuating: false,
             evacuation_revision: Default::default(),
+            upgrade_group: None,
             store_positions: Vec::new(),
             missed_store_positions: Vec::new(),
             ..self.clone()
@@ -104,6 +105,7 @@ impl NodeRecord {
             label_floor: self.label_floor.max(reported.label_floor),
             disks: disks.disks.clone(),
             shard_count: disks.shard_count,
+            upgrade_group: newest.upgrade_group.or(self.upgrade_group).or(reported.upgrade_group),
             store_positions: self.store_positions.clone(),
             missed_store_positions: self.missed_store_positions.clone(),
             has_unverified_disk: if is_replaced { disks } else { newest }.has_unverified_disk,

@@ -1,27 +1,30 @@
 //! Starts the replica moves that no command waits for, a few on each node at a time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use voldrain_types::{NodeId, Timestamp, VolumeId};
+use voldrain_api::RolloutState;
+use voldrain_types::{NodeId, VolumeId};
 
 use super::balance::MovePlanner;
 use super::move_replica;
-use crate::placement::count_shared_domains;
+use super::repair_queue::RepairQueue;
+use crate::placement::Penalty;
 use crate::state::{ClusterState, Node, Priority, Volume};
 
-/// Also how long a volume shares a failure domain before its first repair.
+/// Also how long a volume shares a failure domain or an upgrade group before its first repair.
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_MOVES_PER_NODE: usize = 4;
-/// Each may scan all nodes.
-const MAX_REPAIR_ATTEMPTS_PER_STEP: usize = 128;
+/// The repair of upgrade groups can take days, and leaves the other slots to that of failure domains.
+const MAX_GROUP_REPAIRS_PER_NODE: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct BackgroundMoves {
     moving_volumes: BTreeSet<VolumeId>,
-    /// The volumes with two full replicas in one failure domain, and since when.
-    shared_domain_volumes: BTreeMap<VolumeId, Timestamp>,
-    next_repair: VolumeId,
+    /// The volumes with two full replicas in one failure domain.
+    shared_domain_volumes: RepairQueue,
+    /// The volumes with two full replicas in different domains of one upgrade group.
+    shared_group_volumes: RepairQueue,
 }
 
 /// Whether background moves and verification give way to an operator's pause or to maintenance.
@@ -54,11 +57,21 @@ impl BackgroundMoves {
             true => self.moving_volumes.insert(id),
             false => self.moving_volumes.remove(&id),
         };
-        if volume.is_some_and(|volume| has_shared_domain(cluster, volume)) {
-            self.shared_domain_volumes.entry(id).or_insert(cluster.now);
-        } else {
-            self.shared_domain_volumes.remove(&id);
+        let members = volume.iter().flat_map(|volume| &volume.get_record().members);
+        let nodes: smallvec::SmallVec<[NodeId; 8]> =
+            members.filter(|member| member.is_full()).map(|member| member.node).collect();
+        let (mut shares_domain, mut shares_group) = (false, false);
+        for index in 1..nodes.len() {
+            let penalty = Penalty::from_peers(cluster, &nodes[..index], nodes[index]);
+            shares_domain |= penalty.shared_domain_count > 0;
+            shares_group |= penalty.shared_group_count > 0;
         }
+        self.shared_domain_volumes.update_volume(id, shares_domain, cluster.now);
+        self.shared_group_volumes.update_volume(id, shares_group, cluster.now);
+    }
+
+    pub fn count_shared_group_volumes(&self) -> u64 {
+        self.shared_group_volumes.iter_volumes().count() as u64
     }
 
     pub fn count_moves(&self) -> u64 {
@@ -69,21 +82,15 @@ impl BackgroundMoves {
     pub fn iter_repairable_volumes<'a>(
         &'a self,
         cluster: &'a ClusterState,
-        first: VolumeId,
-        max_visit_count: usize,
     ) -> impl Iterator<Item = &'a Volume> {
-        let domain_count = count_domains(cluster.nodes.values());
-        let entries = self.shared_domain_volumes.range(first..).take(max_visit_count);
-        entries.filter_map(|(id, _)| cluster.volumes.get(id).map(|volume| &**volume)).filter(move |volume| {
-            let members = volume.get_record().members.iter().filter(|member| member.is_full());
-            count_domains(members.map(|member| &cluster.nodes[&member.node])) < domain_count
-        })
+        filter_repairable_volumes(cluster, self.shared_domain_volumes.iter_volumes())
     }
 
     /// Returns the moves of a balancing request. A volume that needs several is listed with its first.
     pub fn plan_all_moves<'a>(&self, cluster: &'a ClusterState) -> MovePlanner<'a> {
         let mut planner = MovePlanner::new(cluster, self.moving_volumes.iter().copied(), usize::MAX);
-        let volumes = self.iter_repairable_volumes(cluster, VolumeId::default(), usize::MAX);
+        let shared_group_volumes = find_volumes(cluster, self.shared_group_volumes.iter_volumes());
+        let volumes = self.iter_repairable_volumes(cluster).chain(shared_group_volumes);
         volumes.for_each(|volume| planner.plan_repair(volume));
         planner.plan_balance();
         planner
@@ -91,22 +98,26 @@ impl BackgroundMoves {
 
     pub fn advance(&mut self, cluster: &mut ClusterState) {
         let is_balancing = cluster.record.is_balancing_replicas;
-        if (!is_balancing && self.shared_domain_volumes.is_empty())
+        if (!is_balancing && self.shared_domain_volumes.is_empty() && self.shared_group_volumes.is_empty())
             || !cluster.can_write_planned_change()
             || is_background_work_suspended(cluster)
         {
             return;
         }
         let mut planner = MovePlanner::new(cluster, self.moving_volumes.iter().copied(), MAX_MOVES_PER_NODE);
-        for volume in self.iter_repairable_volumes(cluster, self.next_repair, MAX_REPAIR_ATTEMPTS_PER_STEP) {
-            if is_balancing
-                || cluster.now >= self.shared_domain_volumes[&volume.get_record().id] + RETRY_INTERVAL
-            {
-                planner.plan_repair(volume);
-            }
+        let min_age = if is_balancing { Duration::ZERO } else { RETRY_INTERVAL };
+        let batch = self.shared_domain_volumes.take_batch(cluster.now, min_age);
+        filter_repairable_volumes(cluster, batch.into_iter()).for_each(|volume| planner.plan_repair(volume));
+        // A move that starts between two waves would run at the pace of a catch-up during the next one.
+        if cluster
+            .iter_active_rollouts()
+            .all(|rollout| !matches!(rollout.state, RolloutState::Running | RolloutState::Rebalancing))
+        {
+            planner.max_moves_per_node = MAX_GROUP_REPAIRS_PER_NODE;
+            let batch = self.shared_group_volumes.take_batch(cluster.now, min_age);
+            find_volumes(cluster, batch.into_iter()).for_each(|volume| planner.plan_repair(volume));
+            planner.max_moves_per_node = MAX_MOVES_PER_NODE;
         }
-        let mut unvisited = self.shared_domain_volumes.range(self.next_repair..).map(|(&id, _)| id);
-        self.next_repair = unvisited.nth(MAX_REPAIR_ATTEMPTS_PER_STEP).unwrap_or_default();
         // Repairs go first, because they fill the emptiest nodes too.
         if is_balancing && planner.moves.is_empty() {
             planner.plan_balance();
@@ -115,7 +126,7 @@ impl BackgroundMoves {
         let has_finished = is_balancing
             && moves.is_empty()
             && self.moving_volumes.is_empty()
-            && self.next_repair == VolumeId::default()
+            && self.shared_domain_volumes.is_round_complete()
             && iter_awaited_nodes(cluster).next().is_none()
             && self.plan_all_moves(cluster).moves.is_empty();
         for planned in moves {
@@ -134,16 +145,25 @@ impl BackgroundMoves {
     }
 }
 
-/// A node without a failure domain counts as its own.
-fn count_domains<'a>(nodes: impl Iterator<Item = &'a Node>) -> usize {
-    let get_key = |node: &'a Node| {
-        (&node.record.failure_domain, node.record.failure_domain.is_empty().then_some(node.record.id))
-    };
-    BTreeSet::from_iter(nodes.map(get_key)).len()
+fn find_volumes(
+    cluster: &ClusterState,
+    ids: impl Iterator<Item = VolumeId>,
+) -> impl Iterator<Item = &Volume> {
+    ids.filter_map(|id| cluster.volumes.get(&id).map(|volume| &**volume))
 }
 
-pub fn has_shared_domain(cluster: &ClusterState, volume: &Volume) -> bool {
-    let members = volume.get_record().members.iter().filter(|member| member.is_full());
-    let nodes: smallvec::SmallVec<[_; 8]> = members.map(|member| member.node).collect();
-    (1..nodes.len()).any(|index| count_shared_domains(cluster, &nodes[..index], nodes[index]) > 0)
+/// Keeps the volumes that do not use every failure domain.
+fn filter_repairable_volumes(
+    cluster: &ClusterState,
+    ids: impl Iterator<Item = VolumeId>,
+) -> impl Iterator<Item = &Volume> {
+    let domain_count = count_domains(cluster.nodes.values());
+    find_volumes(cluster, ids).filter(move |volume| {
+        let members = volume.get_record().members.iter().filter(|member| member.is_full());
+        count_domains(members.map(|member| &cluster.nodes[&member.node])) < domain_count
+    })
+}
+
+fn count_domains<'a>(nodes: impl Iterator<Item = &'a Node>) -> usize {
+    BTreeSet::from_iter(nodes.map(Node::get_domain_key)).len()
 }

@@ -1,6 +1,6 @@
-//! Plans the replica moves that separate shared failure domains and even out allocation.
+//! Plans the replica moves that separate shared failure domains and upgrade groups, and even out allocation.
 //!
-//! A repair strictly lowers the number of a volume's replicas that share a domain, and no move raises it. A
+//! A repair strictly lowers the `Penalty` of the replica that it moves, and no move raises it. A
 //! balancing move leaves its destination emptier than its source was. So neither kind can oscillate.
 
 use std::cell::RefCell;
@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::{NodeId, VolumeId};
 
 use super::{build_move_placement, can_move_replica};
-use crate::placement::{Location, Reservations, count_shared_domains, find_best_node};
+use crate::placement::{Location, Penalty, Reservations, find_best_node};
 use crate::state::{ClusterState, Node, Volume};
 
 /// Allocation is even when every node is within this share of the mean.
@@ -25,7 +25,7 @@ pub(crate) struct PlannedReplicaMove {
 
 pub(crate) struct MovePlanner<'a> {
     cluster: &'a ClusterState,
-    max_moves_per_node: usize,
+    pub max_moves_per_node: usize,
     reservations: Reservations,
     move_counts: FxHashMap<NodeId, usize>,
     planned_volumes: FxHashSet<VolumeId>,
@@ -84,14 +84,20 @@ impl<'a> MovePlanner<'a> {
             && record.members.iter().all(|member| self.cluster.nodes[&member.node].is_schedulable())
     }
 
-    /// Plans a move of one of the volume's replicas that share a failure domain, if a better node exists.
+    /// Plans a move of one of the volume's replicas that share a failure domain or an upgrade group, if a better node
+    /// exists.
     pub fn plan_repair(&mut self, volume: &Volume) {
         let cluster = self.cluster;
         let nodes = Vec::from_iter(volume.get_record().members.iter().map(|member| member.node));
-        let count_peers = |node: NodeId| count_shared_domains(cluster, &nodes, node);
+        let get_penalty = |node: NodeId| Penalty::from_peers(cluster, &nodes, node);
         let get_fill = |node: NodeId| self.reservations.get_fill(&cluster.nodes[&node], 0);
+        // Upgrade groups concern a share of all volumes, whose targets would then need a rebalance.
+        let rank_source = |node: NodeId| {
+            let penalty = get_penalty(node);
+            (penalty, penalty.shared_domain_count == 0 && node != volume.get_record().target_node)
+        };
         let source = nodes.iter().copied().max_by(|&left, &right| {
-            count_peers(left).cmp(&count_peers(right)).then(get_fill(left).total_cmp(&get_fill(right)))
+            rank_source(left).cmp(&rank_source(right)).then(get_fill(left).total_cmp(&get_fill(right)))
         });
         let Some(source) = source.filter(|&node| self.has_slot(node) && self.can_move(volume)) else {
             return;
@@ -100,9 +106,13 @@ impl<'a> MovePlanner<'a> {
         let candidates = cluster.index.node_ids.iter().copied().filter(|&node| self.has_slot(node));
         if let Some((destination, penalty)) =
             find_best_node(cluster, &placement, &self.reservations, candidates)
-            && penalty < count_peers(source)
+            && penalty < get_penalty(source)
         {
-            self.add_move(volume, source, destination, "its replicas share a failure domain");
+            let reason = match get_penalty(source).shared_domain_count {
+                0 => "its replicas share an upgrade group",
+                _ => "its replicas share a failure domain",
+            };
+            self.add_move(volume, source, destination, reason);
         }
     }
 
@@ -154,13 +164,13 @@ impl<'a> MovePlanner<'a> {
                 return None;
             }
             let placement = build_move_placement(cluster, volume, source.record.id);
-            let shared_count = count_shared_domains(cluster, &placement.peer_nodes, source.record.id);
+            let source_penalty = Penalty::from_peers(cluster, &placement.peer_nodes, source.record.id);
             let (location, penalty) =
                 find_best_node(cluster, &placement, &self.reservations, [destination.record.id].into_iter())?;
             if self.reservations.lacks_space(destination, location.disk, &placement) {
                 self.nodes_without_space.borrow_mut().insert(location.node);
             }
-            (penalty <= shared_count).then_some((volume, location))
+            (penalty <= source_penalty).then_some((volume, location))
         };
         let is_within_tolerance = |volume: &&Volume| {
             let share = volume.get_record().size_bytes as f64 / source.record.capacity_bytes as f64;

@@ -6,6 +6,7 @@
 
 pub(crate) mod background;
 pub(crate) mod balance;
+mod repair_queue;
 
 use voldrain_api::VolumeHealth;
 use voldrain_types::{Member, MemberKind, NodeId, Role, TargetPhase, TargetStatus, VolumeId};

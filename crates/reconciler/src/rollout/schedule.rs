@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::{HoldReason, RolloutState};
-use voldrain_types::NodeId;
+use voldrain_types::{NodeId, VolumeId};
 
 use super::gate::{Gate, is_node_down, is_node_excused};
 use super::hold::{Hold, VolumeCause};
@@ -18,7 +18,8 @@ use super::waves::{WaveRules, choose_waves};
 use super::window::check_window;
 use super::{ACTOR, Pass};
 use crate::drain::blockers::BlockerCause;
-use crate::drain::dry_run::forecast_drain;
+use crate::drain::dry_run::{forecast_drain, list_exposed_volumes};
+use crate::redundancy::is_exposed_by_wave;
 use crate::state::{ClusterState, Node};
 use crate::{RolloutEntry, RolloutRecord, RolloutStep};
 
@@ -53,6 +54,7 @@ pub(crate) struct Availability<'a> {
     cluster: &'a ClusterState,
     measurements: &'a FleetMeasurements,
     pub control_plane_nodes: BTreeSet<NodeId>,
+    max_exposed_volumes: Option<u64>,
 }
 
 impl<'a> Availability<'a> {
@@ -64,6 +66,7 @@ impl<'a> Availability<'a> {
         Self {
             cluster,
             measurements,
+            max_exposed_volumes: rollout.settings.max_exposed_volumes,
             control_plane_nodes: match rollout.settings.daemon_only {
                 true => BTreeSet::new(),
                 false => {
@@ -110,7 +113,13 @@ impl<'a> Availability<'a> {
         choose_waves(
             self.cluster,
             nodes,
-            &WaveRules { wave_size: wave_size as usize, has_canary, control_plane_nodes, isolated_nodes },
+            &WaveRules {
+                wave_size: wave_size as usize,
+                has_canary,
+                max_shared_count: self.max_exposed_volumes,
+                control_plane_nodes,
+                isolated_nodes,
+            },
         )
     }
 
@@ -253,6 +262,10 @@ impl Pass<'_> {
                 format!("{}the rollout waits for its last nodes: {names}", cause.unwrap_or_default());
             return Err(Hold::new(HoldReason::NodesUnavailable, message).with_nodes(nodes));
         };
+        let nodes = match rollout.settings.max_exposed_volumes {
+            Some(max_count) => limit_exposed_volumes(cluster, &nodes, max_count)?,
+            None => nodes,
+        };
         self.check_wave(rollout, &nodes)?;
         Ok((wave, nodes))
     }
@@ -305,6 +318,31 @@ impl Pass<'_> {
         progress.logged_hold_reason = reason;
         self.log(None, None, format!("rollout {}: {message}", rollout.label));
     }
+}
+
+/// Returns the part of `wave` that exposes at most `max_count` volumes now. The other nodes keep their turn.
+fn limit_exposed_volumes(
+    cluster: &ClusterState,
+    wave: &[NodeId],
+    max_count: u64,
+) -> Result<Vec<NodeId>, Hold> {
+    let exposed = list_exposed_volumes(cluster, wave);
+    let mut nodes = Vec::new();
+    for &id in wave {
+        nodes.push(id);
+        let is_exposed = |id: &&VolumeId| is_exposed_by_wave(cluster, &cluster.volumes[id], &nodes);
+        if exposed.iter().filter(is_exposed).count() as u64 > max_count {
+            nodes.pop();
+        }
+    }
+    if !nodes.is_empty() {
+        return Ok(nodes);
+    }
+    let message = format!(
+        "each of its nodes would leave more than {max_count} volumes with one full replica (--max-exposed-volumes)"
+    );
+    let causes = exposed.into_iter().map(|id| (id, VolumeCause::Health));
+    Err(Hold::new(HoldReason::Redundancy, message).with_volumes(causes))
 }
 
 /// Other blockers end while the drain is in progress.

@@ -70,6 +70,7 @@ pub(crate) fn prepare_rollout(
         request.late_node_timeout_ms.map(Duration::from_millis).or(rollout.late_node_timeout);
     if std::mem::replace(&mut rollout.wave_size, request.wave_size) != request.wave_size
         || rollout.settings.control_plane_hosts != previous_settings.control_plane_hosts
+        || rollout.settings.max_exposed_volumes != previous_settings.max_exposed_volumes
         || rollout.settings.canary != previous_settings.canary
     {
         group_pending_nodes(cluster, measurements, &mut rollout)?;
@@ -162,6 +163,7 @@ fn merge_settings(stored: &RolloutSettings, requested: RolloutSettings) -> Resul
         max_pause_ms: requested.max_pause_ms.or(stored.max_pause_ms),
         max_latency_ms: requested.max_latency_ms.or(stored.max_latency_ms),
         max_degraded_volumes: requested.max_degraded_volumes.or(stored.max_degraded_volumes),
+        max_exposed_volumes: requested.max_exposed_volumes.or(stored.max_exposed_volumes),
         control_plane_hosts: hosts.into_iter().collect(),
         ..requested
     };

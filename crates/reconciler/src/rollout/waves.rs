@@ -1,10 +1,10 @@
 //! Groups the nodes of a rollout into waves. In order of priority, a wave has at most one machine of the control
-//! plane, holds no volume wholly, and shares few volumes, so that few need a delta replica. With replicas spread
-//! over failure domains, a wave is part of one domain.
+//! plane, holds no volume wholly, and shares few volumes, so that few keep only one full replica. With replicas
+//! spread over upgrade groups, a wave is part of one group.
 
 use std::collections::BTreeSet;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use voldrain_types::NodeId;
 
@@ -18,6 +18,8 @@ const MAX_SWAP_VISIT_COUNT: usize = 1_000_000;
 pub struct WaveRules<'a> {
     pub wave_size: usize,
     pub has_canary: bool,
+    /// Bounds the volumes that have several replicas in one wave.
+    pub max_shared_count: Option<u64>,
     pub control_plane_nodes: &'a BTreeSet<NodeId>,
     /// The nodes of the control plane that get a wave of their own.
     pub isolated_nodes: BTreeSet<NodeId>,
@@ -53,7 +55,7 @@ pub fn choose_waves(cluster: &ClusterState, mut nodes: Vec<NodeId>, rules: &Wave
     // Numbers in names of equal length sort numerically.
     nodes.sort_by_key(|id| {
         let record = &cluster.nodes[id].record;
-        (&record.failure_domain, record.name.len(), &record.name)
+        (record.upgrade_group, &record.failure_domain, record.name.len(), &record.name)
     });
     // A canary proves something only if it has replicas, and its failure must not cost the control plane a machine.
     let rank_canary = |id: &NodeId| {
@@ -62,11 +64,20 @@ pub fn choose_waves(cluster: &ClusterState, mut nodes: Vec<NodeId>, rules: &Wave
     };
     let canary = nodes.iter().copied().min_by_key(rank_canary).filter(|_| rules.has_canary);
     nodes.retain(|id| Some(*id) != canary);
-    let (peer_sets, mut waves) = (collect_peer_sets(cluster, &nodes), Vec::new());
-    while !nodes.is_empty() {
-        waves.push(take_wave(cluster, &peer_sets, &mut nodes, rules));
+    let peer_sets = collect_peer_sets(cluster, &nodes);
+    let split = |nodes: Vec<NodeId>| split_into_waves(cluster, &peer_sets, nodes, rules);
+    let mut waves = split(nodes.clone());
+    if waves.iter().any(|wave| shares_volume(&peer_sets, wave)) {
+        // A group of at least half the wave size is not padded, so the waves at most double in number.
+        let get_group = |id: &NodeId| cluster.nodes[id].record.upgrade_group;
+        let (separate, others): (Vec<_>, Vec<_>) =
+            nodes.chunk_by(|left, right| get_group(left) == get_group(right)).partition(|group| {
+                group.len() >= rules.wave_size.div_ceil(2).max(2) && !shares_volume(&peer_sets, group)
+            });
+        if !separate.is_empty() {
+            waves = separate.into_iter().map(Vec::from).chain([others.concat()]).flat_map(split).collect();
+        }
     }
-    swap_nodes(&peer_sets, &mut waves, rules);
     // A target moves twice if none of its other replicas is patched before it. Starting with
     // the nodes that have the fewest targets for their replicas makes that rarer.
     waves.sort_by_cached_key(|wave| {
@@ -75,6 +86,27 @@ pub fn choose_waves(cluster: &ClusterState, mut nodes: Vec<NodeId>, rules: &Wave
         nodes().map(|node| TARGET_SHARE_STEPS * node.index.target_count).sum::<u64>() / replica_count.max(1)
     });
     canary.map(|id| vec![id]).into_iter().chain(waves).collect()
+}
+
+fn shares_volume(peer_sets: &PeerSets, nodes: &[NodeId]) -> bool {
+    let node_set = FxHashSet::from_iter(nodes);
+    nodes.iter().flat_map(|id| &peer_sets[id]).flatten().any(|peer| node_set.contains(peer))
+}
+
+fn split_into_waves(
+    cluster: &ClusterState,
+    peer_sets: &PeerSets,
+    mut nodes: Vec<NodeId>,
+    rules: &WaveRules,
+) -> Vec<Vec<NodeId>> {
+    let mut waves = Vec::new();
+    while !nodes.is_empty() {
+        waves.push(take_wave(cluster, peer_sets, &mut nodes, rules));
+    }
+    if rules.max_shared_count.is_none() {
+        swap_nodes(peer_sets, &mut waves, rules);
+    }
+    waves
 }
 
 /// What adding a node to a wave costs.
@@ -91,16 +123,16 @@ fn take_wave(
     nodes: &mut Vec<NodeId>,
     rules: &WaveRules,
 ) -> Vec<NodeId> {
-    let get_domain = |id: &NodeId| cluster.nodes[id].record.failure_domain.as_str();
+    let get_group = |id: &NodeId| cluster.nodes[id].record.upgrade_group;
     let is_control_plane = |id: &NodeId| rules.control_plane_nodes.contains(id);
     // Each machine of the control plane starts a wave, or they could be left over for one wave each.
     let first_index = nodes.iter().position(is_control_plane).unwrap_or(0);
     if rules.isolated_nodes.contains(&nodes[first_index]) {
         return vec![nodes.remove(first_index)];
     }
-    let domain = get_domain(&nodes[first_index]);
+    let group = get_group(&nodes[first_index]);
     let (mut wave, mut costs) = (Vec::new(), FxHashMap::<NodeId, Cost>::default());
-    let (mut next_index, mut needs_no_delta) = (first_index, true);
+    let (mut next_index, mut shared_count) = (first_index, 0);
     loop {
         let id = nodes.remove(next_index);
         wave.push(id);
@@ -115,20 +147,15 @@ fn take_wave(
         }
         let candidates = nodes.iter().enumerate().filter(|(_, id)| !is_control_plane(id));
         let best = candidates
-            .map(|(index, id)| (costs.get(id).copied().unwrap_or_default(), get_domain(id) != domain, index))
+            .map(|(index, id)| (costs.get(id).copied().unwrap_or_default(), get_group(id) != group, index))
             .min();
-        let Some((cost, is_other_domain, index)) = best.filter(|_| wave.len() < rules.wave_size) else {
+        let Some((cost, _, index)) = best.filter(|_| wave.len() < rules.wave_size) else {
             return wave;
         };
-        // A wave of at least half the size that completes a domain is not padded with deltas.
-        let completes_domain = is_other_domain
-            && wave.len() >= rules.wave_size.div_ceil(2).max(2)
-            && wave.iter().all(|id| get_domain(id) == domain)
-            && nodes.iter().all(|id| get_domain(id) != domain);
-        if needs_no_delta && cost.shared_count > 0 && completes_domain {
+        shared_count += cost.shared_count as u64;
+        if rules.max_shared_count.is_some_and(|max_count| shared_count > max_count) {
             return wave;
         }
-        needs_no_delta &= cost.shared_count == 0;
         next_index = index;
     }
 }

@@ -82,6 +82,14 @@ impl ClusterState {
         true
     }
 
+    /// Changes no version of the node's record.
+    pub fn set_upgrade_group(&mut self, id: NodeId, group: u32) {
+        self.get_node_mut(id).record.upgrade_group = Some(group);
+        self.writes.enqueue(RecordKey::Node(id), Priority::Planned);
+        self.mark_node_dirty(id);
+        self.change_count += 1;
+    }
+
     pub fn remove_node(&mut self, id: NodeId) {
         assert!(self.nodes[&id].index.volumes.is_empty(), "node {id} is removed while it holds members");
         // Every record that refers to the node is written before its deletion.

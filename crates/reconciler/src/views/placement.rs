@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use voldrain_api as api;
-use voldrain_types::{DiskKey, Member, NodeId, Role, VolumeId};
+use voldrain_types::{DiskKey, Member, NodeId, Role};
 
 use super::blockers::describe_retire_labels;
 use crate::Reconciler;
@@ -26,12 +26,13 @@ impl Reconciler {
             balancing: cluster.record.is_balancing_replicas,
             replica_move_count: self.background_moves.count_moves(),
             shared_domain_volume_count: self.iter_repairable_volumes().count() as u64,
+            shared_group_volume_count: self.background_moves.count_shared_group_volumes(),
             verification_count: self.commands.verifications.count_pending() as u64,
         }
     }
 
     fn iter_repairable_volumes(&self) -> impl Iterator<Item = &Volume> {
-        self.background_moves.iter_repairable_volumes(&self.cluster, VolumeId::default(), usize::MAX)
+        self.background_moves.iter_repairable_volumes(&self.cluster)
     }
 
     /// Returns the cluster, then its failure domains, then its nodes, then the disks of nodes that have several.

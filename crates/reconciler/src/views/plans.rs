@@ -7,7 +7,9 @@ use super::blockers::{build_blocker, describe_volume};
 use super::remedies::describe_rollback;
 use crate::Reconciler;
 use crate::certificates::describe_rejoin_risk;
-use crate::drain::dry_run::{StopEffect, collect_volumes, find_stop_effect, forecast_drain};
+use crate::drain::dry_run::{
+    StopEffect, collect_volumes, find_stop_effect, forecast_drain, list_exposed_volumes,
+};
 use crate::moves::planning::describe_moves;
 use crate::redundancy::Shortfall;
 use crate::rollback::RollbackRecovery;
@@ -28,6 +30,7 @@ impl Reconciler {
         Ok(api::DrainPlan {
             copy_volumes: list_names(&forecast.copies),
             delta_volumes: list_names(&forecast.deltas),
+            exposed_volumes: list_names(&list_exposed_volumes(cluster, &wave)),
             blockers: blockers.collect(),
             ..describe_moves(cluster, &forecast.moves)
         })

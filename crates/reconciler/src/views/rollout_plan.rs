@@ -9,7 +9,7 @@ use voldrain_api::{self as api, ApiError, VolumeHealth};
 use voldrain_types::{Member, NodeId};
 
 use crate::Reconciler;
-use crate::redundancy::{count_missing_deltas, is_member_leaving};
+use crate::redundancy::{count_missing_deltas, is_exposed_by_wave, is_member_leaving};
 use crate::rollout::{Availability, estimate_wave_duration, is_volume_inside, prepare_rollout};
 use crate::state::{ClusterState, Volume};
 
@@ -63,7 +63,10 @@ fn plan_waves(cluster: &ClusterState, waves: BTreeMap<u32, Vec<NodeId>>) -> Vec<
         indexes.sort_unstable();
         for group in indexes.chunk_by(|left, right| left == right) {
             let needed_count = group.len() + usize::from(record.min_copies);
-            if volume.health != VolumeHealth::Healthy || needed_count > record.replica_count.into() {
+            if volume.health != VolumeHealth::Healthy
+                || group.len() > 1
+                || needed_count > record.replica_count.into()
+            {
                 add_volume(cluster, volume, &waves[group[0]], &mut plans[group[0]]);
             }
         }
@@ -71,6 +74,7 @@ fn plan_waves(cluster: &ClusterState, waves: BTreeMap<u32, Vec<NodeId>>) -> Vec<
     for plan in &mut plans {
         plan.copy_volumes.sort_unstable();
         plan.delta_volumes.sort_unstable();
+        plan.exposed_volumes.sort_unstable();
     }
     plans
 }
@@ -83,6 +87,9 @@ fn add_volume(cluster: &ClusterState, volume: &Volume, nodes: &[NodeId], plan: &
     if is_copied {
         plan.copy_volumes.push(record.name.clone());
         plan.copy_bytes += record.size_bytes;
+    }
+    if is_exposed_by_wave(cluster, volume, nodes) {
+        plan.exposed_volumes.push(record.name.clone());
     }
     if count_missing_deltas(volume, &record.members, is_leaving) > usize::from(is_copied) {
         plan.delta_volumes.push(record.name.clone());

@@ -47,4 +47,5 @@ mod store_rollback;
 mod takeovers;
 mod unconfirmed_volumes;
 mod unusable_disks;
+mod upgrade_groups;
 mod witness_quorum;

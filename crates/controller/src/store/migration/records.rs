@@ -127,6 +127,7 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
         name: node.name,
         run: node.run,
         failure_domain: node.failure_domain,
+        upgrade_group: None,
         capacity_bytes: node.capacity_bytes,
         shard_count: node.shard_count,
         replication_endpoint: convert_endpoint(node.replication_endpoint),

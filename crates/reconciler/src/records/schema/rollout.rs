@@ -44,6 +44,7 @@ define_schema! {
         8 => max_pause_ms: Option<u64>,
         9 => max_latency_ms: Option<u64>,
         10 => max_degraded_volumes: Option<u64>,
+        130 => max_exposed_volumes: Option<u64>,
         11 => health_gate_disabled: bool,
         12 => control_plane_hosts: Vec<String>,
         13 => daemon_only: bool,
