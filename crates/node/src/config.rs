@@ -74,7 +74,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "RATIO")]
     pub overcommit: Option<f64>,
 
-    /// The number of data-path event loops, fixed when the data directory is formatted
+    /// The number of shards, which is the most threads of the data path. It is fixed when the data directory is formatted
     /// [default: one for every 8 cores, from 1 to 8]
     #[arg(long, value_name = "COUNT")]
     pub shards: Option<u16>,
@@ -125,9 +125,9 @@ pub struct NodeArgs {
     #[arg(long, value_name = "SIZE")]
     pub move_bandwidth: Option<ByteSize>,
 
-    /// How long a shard polls for the next event before it sleeps, such as 200us [default: 0s]
+    /// How long a thread polls for the next event before it sleeps, such as 200us [default: 0s]
     // It saves a wake-up on each hop of a request. It is off because a node under any steady load then
-    // uses a whole core for each shard. Turn it on where cores are dedicated and depth-1 latency
+    // uses a whole core for each running thread. Turn it on where cores are dedicated and depth-1 latency
     // matters. See journal/shard-threads.md.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(default, with = "humantime_serde")]

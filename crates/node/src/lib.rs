@@ -1,8 +1,9 @@
 //! The node daemon: the sockets, threads and clocks around the NVMe target, replication and storage.
 //!
-//! Each shard is an event loop that owns a replicator, a store on each disk and an NVMe
+//! Each shard owns a replicator, a store on each disk and an NVMe
 //! target. A volume belongs to one shard and so do all connections of one host; a request for another
-//! shard's volume crosses by an ordered mailbox. The control thread does everything else.
+//! shard's volume crosses by an ordered mailbox. The shards share as few threads as their
+//! load allows. The control thread does everything else.
 
 mod additional_disks;
 mod config;

@@ -12,6 +12,7 @@ use voldrain_storage::StoreSet;
 use voldrain_types::{DiskId, DiskKey, Timestamp};
 
 use super::event_loop::Shard;
+use super::registration::Registrar;
 use super::store_driver::StoreDriver;
 use crate::disk::{OpenStore, SharedDisk};
 use crate::metrics::Metrics;
@@ -26,12 +27,12 @@ pub(super) struct ShardDisk {
 }
 
 impl ShardDisk {
-    pub fn new(key: DiskKey, store: OpenStore, registry: &mio::Registry) -> io::Result<(Self, Store)> {
+    pub fn new(key: DiskKey, store: OpenStore, registrar: &Registrar) -> io::Result<(Self, Store)> {
         let OpenStore { store, queue, disk, .. } = store;
         let shard_disk = Self {
             key,
             disk,
-            driver: StoreDriver::new(queue, registry)?,
+            driver: StoreDriver::new(queue, registrar)?,
             is_published_as_failed: false,
             is_published_as_hung: false,
             published_io_counts: IoCounts::default(),
@@ -70,7 +71,7 @@ impl ShardDisk {
 impl Shard {
     pub fn add_disk(&mut self, id: DiskId, store: OpenStore) -> io::Result<()> {
         let config = store.config.divide_among(self.disks.len() + 1);
-        let (disk, mut store) = ShardDisk::new(DiskKey::Additional(id), store, &self.registry)?;
+        let (disk, mut store) = ShardDisk::new(DiskKey::Additional(id), store, &self.connections.registrar)?;
         store.set_time(self.now);
         self.disks.push(disk);
         self.core.replicator.add_disk(self.now, id, store);
@@ -89,6 +90,12 @@ impl Shard {
         disk.publish_health(self.shards.get_metrics(), false, false);
         // The queue waits for its requests, and the store's lock must outlast them.
         std::thread::Builder::new().name("disk-close".into()).spawn(move || drop((disk, store))).map(drop)
+    }
+
+    pub fn register_disks_again(&self, previous_index: usize) -> io::Result<()> {
+        self.disks
+            .iter()
+            .try_for_each(|disk| disk.driver.register_again(&self.connections.registrar, previous_index))
     }
 
     pub fn collect_completions(&mut self) {

@@ -90,7 +90,7 @@ impl ShardDriver for Shard {
         {
             // The last PDU may explain the closure.
             let _ = connection.socket.send(queue);
-            if let Ok(stream) = connection.socket.into_std(&self.registry) {
+            if let Ok(stream) = self.connections.release_stream(connection) {
                 self.send_event(ShardEvent::CloseHostConnection(stream));
             }
         }

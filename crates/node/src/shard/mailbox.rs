@@ -1,6 +1,8 @@
-//! Ordered message batches to a shard. A sender makes a system call only if the shard is blocked.
+//! Ordered message batches to a shard. A sender makes a system call only if the shard's thread is blocked.
 
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -8,15 +10,52 @@ const RUNNING: u8 = 0;
 const NOTIFIED: u8 = 1;
 const BLOCKED: u8 = 2;
 
-pub(crate) struct Mailbox<Message> {
-    messages: Mutex<Vec<Message>>,
+/// Wakes one thread. Aligned so that threads share no cache line.
+#[repr(align(128))]
+pub(super) struct ThreadSignal {
     state: AtomicU8,
     waker: mio::Waker,
 }
 
-impl<Message> Mailbox<Message> {
+impl ThreadSignal {
     pub fn new(waker: mio::Waker) -> Self {
-        Self { messages: Mutex::default(), state: AtomicU8::new(NOTIFIED), waker }
+        Self { state: AtomicU8::new(NOTIFIED), waker }
+    }
+
+    /// Makes the thread look at its mailboxes at least once more.
+    pub fn notify(&self) {
+        if self.state.swap(NOTIFIED, SeqCst) == BLOCKED {
+            self.waker.wake().expect("a write to an open eventfd succeeds");
+        }
+    }
+
+    pub fn is_notified(&self) -> bool {
+        self.state.load(SeqCst) == NOTIFIED
+    }
+
+    /// Returns whether the thread may block, which it may not if a notification is pending.
+    pub fn prepare_to_block(&self) -> bool {
+        self.state.compare_exchange(RUNNING, BLOCKED, SeqCst, SeqCst) != Err(NOTIFIED)
+    }
+
+    /// Clears the notification, and returns whether there was one. The thread must look at its mailboxes afterwards.
+    pub fn take_notification(&self) -> bool {
+        self.state.swap(RUNNING, SeqCst) == NOTIFIED
+    }
+}
+
+/// Aligned so that shards share no cache line.
+#[repr(align(128))]
+pub(crate) struct Mailbox<Message> {
+    messages: Mutex<Vec<Message>>,
+    is_notified: AtomicBool,
+    signals: Arc<[ThreadSignal]>,
+    thread_index: AtomicUsize,
+}
+
+impl<Message> Mailbox<Message> {
+    pub(super) fn new(signals: Arc<[ThreadSignal]>) -> Self {
+        Self { messages: Mutex::default(), is_notified: true.into(), signals, thread_index: 0.into() }
     }
 
     pub fn send(&self, message: Message) {
@@ -44,23 +83,24 @@ impl<Message> Mailbox<Message> {
 
     /// Makes the receiver run at least one more loop iteration.
     pub fn notify(&self) {
-        if self.state.swap(NOTIFIED, Ordering::AcqRel) == BLOCKED {
-            self.waker.wake().expect("a write to an open eventfd succeeds");
-        }
+        self.is_notified.store(true, SeqCst);
+        self.signals[self.thread_index.load(SeqCst)].notify();
     }
 
     pub fn is_notified(&self) -> bool {
-        self.state.load(Ordering::Relaxed) == NOTIFIED
+        self.is_notified.load(SeqCst)
     }
 
-    /// Returns whether the receiver may block, which it may not if a notification is pending.
-    pub fn prepare_to_block(&self) -> bool {
-        self.state.compare_exchange(RUNNING, BLOCKED, Ordering::AcqRel, Ordering::Acquire) != Err(NOTIFIED)
+    /// Directs notifications to `thread_index`, including one that has just gone to the previous thread.
+    pub fn set_thread(&self, thread_index: usize) {
+        self.thread_index.store(thread_index, SeqCst);
+        self.notify();
     }
 
     /// Clears the notification and swaps the messages into the empty `batch`.
     pub fn receive_batch(&self, batch: &mut Vec<Message>) {
-        if self.state.swap(RUNNING, Ordering::AcqRel) == NOTIFIED {
+        if self.is_notified() {
+            self.is_notified.store(false, SeqCst);
             std::mem::swap(&mut *self.lock_messages(), batch);
         }
     }
@@ -77,20 +117,31 @@ mod tests {
     use super::*;
 
     #[test]
-    fn receiver_that_blocks_between_messages_gets_all_in_order() {
+    fn receiver_that_blocks_and_changes_threads_between_messages_gets_all_in_order() {
         const MESSAGE_COUNT: u32 = 50_000;
-        let mut poll = mio::Poll::new().unwrap();
-        let mailbox = Mailbox::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let mut polls = [(); 2].map(|()| mio::Poll::new().unwrap());
+        let create_signal =
+            |poll: &mio::Poll| ThreadSignal::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let signals: Arc<[_]> = polls.iter().map(create_signal).collect();
+        let mailbox = Mailbox::new(signals.clone());
         std::thread::scope(|scope| {
             scope.spawn(|| (0..MESSAGE_COUNT).for_each(|index| mailbox.send(index)));
             let (mut events, mut batch, mut received) = (mio::Events::with_capacity(1), vec![], vec![]);
-            while received.len() < MESSAGE_COUNT as usize {
-                if mailbox.prepare_to_block() {
-                    poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
+            for step in 0.. {
+                let thread_index = step / 5 % 2;
+                if step % 5 == 0 {
+                    mailbox.set_thread(thread_index);
+                }
+                if signals[thread_index].prepare_to_block() {
+                    polls[thread_index].poll(&mut events, Some(Duration::from_secs(30))).unwrap();
                     assert!(!events.is_empty(), "a notification was lost");
                 }
+                signals[thread_index].take_notification();
                 mailbox.receive_batch(&mut batch);
                 received.append(&mut batch);
+                if received.len() == MESSAGE_COUNT as usize {
+                    break;
+                }
             }
             assert!(received.into_iter().eq(0..MESSAGE_COUNT));
         });

@@ -8,7 +8,6 @@ use voldrain_types::{HostError, HostResponse, PathState, WaitCause, WaitSource};
 
 use super::ShardEvent;
 use super::activity_meter::SampledTarget;
-use super::cpu_probe::get_thread_cpu_time;
 use super::event_loop::Shard;
 
 impl Shard {
@@ -18,8 +17,7 @@ impl Shard {
                 self.activity_meter.handle_target_start(self.now, volume)
             }
             Output::HealthSample(ref mut sample) => {
-                let previous = std::mem::replace(&mut self.sampled_cpu_time, get_thread_cpu_time());
-                let cpu_time = self.sampled_cpu_time.saturating_sub(previous);
+                let cpu_time = std::mem::take(&mut self.unsampled_cpu_time);
                 sample.cpu_time_us = cpu_time.as_micros() as u64;
                 let percent = self.core.replicator.get_probe_cpu_percent();
                 self.cpu_probe.add_missing_load(percent, Duration::from_micros(sample.duration_us), cpu_time);

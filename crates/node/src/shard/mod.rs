@@ -1,6 +1,7 @@
-//! Shard threads, and the messages to and from them.
+//! The shards, their threads, and the messages to and from them.
 
 mod activity_meter;
+mod balancer;
 mod connections;
 mod counters;
 mod cpu_probe;
@@ -10,14 +11,15 @@ mod event_loop;
 mod load_meter;
 mod mailbox;
 mod measurements;
+mod registration;
 mod socket_waits;
 mod store_driver;
 mod threads;
 mod time_slice;
 mod wait_recorder;
+mod worker;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -30,17 +32,18 @@ use voldrain_types::{DiskId, NodeId, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
 use self::mailbox::Mailbox;
+use self::threads::ThreadSet;
+use self::worker::Worker;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
 use crate::disk::{OpenStore, SharedDisk};
 use crate::metrics::Metrics;
 use crate::socket::Socket;
 
-/// A shard that spends this long in one loop iteration stops the node's heartbeats.
+/// A thread that spends this long between two waits for events stops the node's heartbeats.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least memory of a shard's NVMe server, and of its replicator.
 const MIN_BUFFER_BYTES: usize = 4 << 20;
-const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
 
 /// A host's connection whose Connect command has arrived.
 pub(crate) struct HostConnection {
@@ -66,6 +69,10 @@ pub(crate) enum ShardMessage {
     RemoveDisk(DiskId),
     Stop,
     FromShard(RoutedMessage),
+    /// The descriptor in `slot` has had an event on a thread that did not run the shard.
+    ForwardedEvent {
+        slot: usize,
+    },
 }
 
 pub(crate) struct ConnectRequest {
@@ -82,16 +89,9 @@ pub(crate) enum ShardEvent {
     Exited,
 }
 
-/// Aligned so that shards share no cache line.
-#[repr(align(128))]
-struct ShardHandle {
-    mailbox: Mailbox<ShardMessage>,
-    /// When the current loop iteration began, in microseconds. 0 while the shard waits for events.
-    busy_since: AtomicU64,
-}
-
 struct SharedState {
-    handles: Vec<ShardHandle>,
+    mailboxes: Vec<Mailbox<ShardMessage>>,
+    threads: Arc<ThreadSet>,
     /// That of the data directory.
     disk: Arc<SharedDisk>,
     metrics: Metrics,
@@ -105,11 +105,11 @@ pub(crate) struct ShardSet(Arc<SharedState>);
 
 impl ShardSet {
     pub fn get_shard_count(&self) -> u16 {
-        self.0.handles.len() as u16
+        self.0.mailboxes.len() as u16
     }
 
     pub fn get_shard(&self, shard_index: u16) -> &Mailbox<ShardMessage> {
-        &self.0.handles[usize::from(shard_index)].mailbox
+        &self.0.mailboxes[usize::from(shard_index)]
     }
 
     pub fn get_volume_shard(&self, volume: VolumeId) -> &Mailbox<ShardMessage> {
@@ -117,7 +117,7 @@ impl ShardSet {
     }
 
     pub fn broadcast(&self, create_message: impl Fn() -> ShardMessage) {
-        Mailbox::broadcast(self.0.handles.iter().map(|handle| &handle.mailbox), create_message);
+        Mailbox::broadcast(self.0.mailboxes.iter(), create_message);
     }
 
     pub fn get_metrics(&self) -> &Metrics {
@@ -130,9 +130,7 @@ impl ShardSet {
 
     /// Whether no shard is stuck. It wakes no shard, so an idle node stays idle.
     pub fn is_making_progress(&self) -> bool {
-        let oldest_allowed = self.get_time().saturating_sub(PROGRESS_TIMEOUT).as_micros() as u64;
-        let mut start_times = self.0.handles.iter().map(|handle| handle.busy_since.load(Ordering::Relaxed));
-        start_times.all(|start| start == 0 || start >= oldest_allowed)
+        !self.0.threads.has_thread_busy_since(self.get_time().saturating_sub(PROGRESS_TIMEOUT))
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -143,23 +141,28 @@ impl ShardSet {
         &self.0.socket_waits
     }
 
-    fn set_busy_since(&self, shard_index: u16, start: Timestamp) {
-        self.0.handles[usize::from(shard_index)]
-            .busy_since
-            .store(start.as_micros() as u64, Ordering::Relaxed);
+    fn get_threads(&self) -> &Arc<ThreadSet> {
+        &self.0.threads
     }
 }
 
-/// Tells the control thread when a shard's thread ends, also by a panic.
-struct ExitNotifier(UnboundedSender<ShardEvent>);
+/// Tells the control thread when a thread ends, and the other threads if it has failed, also by a panic.
+struct ExitNotifier {
+    events: UnboundedSender<ShardEvent>,
+    threads: Arc<ThreadSet>,
+    has_left_loop: bool,
+}
 
 impl Drop for ExitNotifier {
     fn drop(&mut self) {
-        let _ = self.0.send(ShardEvent::Exited);
+        if !self.has_left_loop {
+            self.threads.record_failure();
+        }
+        let _ = self.events.send(ShardEvent::Exited);
     }
 }
 
-/// Recovers the stores in parallel, and then starts the thread of each shard.
+/// Recovers the stores in parallel, and then starts as many threads as there are shards.
 pub(crate) fn start_shards(
     config: &NodeConfig,
     directory: &DataDirectory,
@@ -167,26 +170,20 @@ pub(crate) fn start_shards(
     events: UnboundedSender<ShardEvent>,
 ) -> Result<(ShardSet, Vec<JoinHandle<Result<()>>>)> {
     let shard_count = directory.get_shard_count();
-    let (mut polls, mut handles) = (Vec::new(), Vec::new());
-    for _ in 0..shard_count {
-        let poll = mio::Poll::new()?;
-        let mailbox = Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?);
-        handles.push(ShardHandle { mailbox, busy_since: AtomicU64::new(0) });
-        polls.push(poll);
-    }
+    let (threads, polls) = ThreadSet::new(shard_count.into())?;
     let paths: Vec<_> = (0..shard_count).map(|index| directory.get_shard_path(index)).collect();
     let disk = SharedDisk::new(config.data_directory.clone());
     let stores = crate::disk::open_stores(&disk, &paths, &config.disk)?;
-    let shards = ShardSet(Arc::new(SharedState {
-        handles,
+    let shard_set = ShardSet(Arc::new(SharedState {
+        mailboxes: (0..shard_count).map(|_| Mailbox::new(threads.signals.clone())).collect(),
+        threads: Arc::new(threads),
         disk,
         metrics: Metrics::default(),
         socket_waits: Default::default(),
         origin: read_boot_time(),
     }));
-    let (mut threads, busy_poll, time_slice) = (Vec::new(), config.busy_poll, config.time_slice);
-    for ((index, poll), store) in (0..shard_count).zip(polls).zip(stores) {
-        let (shards, notifier) = (shards.clone(), ExitNotifier(events.clone()));
+    let mut shards = Vec::new();
+    for (index, store) in (0..shard_count).zip(stores) {
         let buffer_bytes = (config.buffer_memory_bytes / 2 / usize::from(shard_count)).max(MIN_BUFFER_BYTES);
         let move_bytes_per_second =
             config.move_bandwidth.and_then(|size| size.0.div_ceil(shard_count.into()).try_into().ok());
@@ -195,19 +192,34 @@ pub(crate) fn start_shards(
             move_bytes_per_second,
             ..ReplicationConfig::new(run, index, shard_count)
         };
-        threads.push(std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
+        shards.push(Box::new(Shard::new(config, store, shard_set.clone(), events.clone())?));
+    }
+    let (mut handles, busy_poll, time_slice) = (Vec::new(), config.busy_poll, config.time_slice);
+    for (index, poll) in polls.into_iter().enumerate() {
+        // The first thread starts with all shards.
+        let mut worker = Worker::new(index, shard_set.clone(), std::mem::take(&mut shards), poll, busy_poll)?;
+        let notifier = ExitNotifier {
+            events: events.clone(),
+            threads: shard_set.get_threads().clone(),
+            has_left_loop: false,
+        };
+        handles.push(std::thread::Builder::new().name(format!("shards-{index}")).spawn(move || {
+            let mut notifier = notifier;
             time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
             if let Err(error) = voldrain_disk_io::mark_thread_as_io_flusher() {
                 tracing::debug!(%error, "cannot set PR_SET_IO_FLUSHER");
             }
-            threads::run_shard(Shard::new(config, store, &poll, shards, notifier.0.clone())?, poll, busy_poll)
+            worker.run()?;
+            notifier.has_left_loop = true;
+            worker.close_shards()
         })?);
     }
-    Ok((shards, threads))
+    Ok((shard_set, handles))
 }
 
 /// Closes all connections and stores.
 pub(crate) fn stop_shards(shards: &ShardSet, threads: Vec<JoinHandle<Result<()>>>) -> Result<()> {
+    shards.get_threads().stop_balancing();
     shards.broadcast(|| ShardMessage::Stop);
     let results: Vec<_> =
         threads.into_iter().map(|thread| thread.join().ok().context("a shard thread panicked")?).collect();

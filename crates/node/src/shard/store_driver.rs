@@ -1,30 +1,30 @@
 //! Runs the requests of one store on its disk, from a shard's event loop.
 
 use std::io;
-use std::os::fd::AsRawFd;
 
 use anyhow::{Result, bail};
-use mio::unix::SourceFd;
 use voldrain_disk_io::{DiskQueue, IoCounts, IoQueue};
 use voldrain_engine::Store;
 use voldrain_types::Timestamp;
 
-const COMPLETION_TOKEN: mio::Token = mio::Token(usize::MAX - 2);
+use super::registration::{DISK_SLOT, Registrar};
 
 pub(super) struct StoreDriver {
     queue: DiskQueue,
 }
 
 impl StoreDriver {
-    pub fn new(queue: DiskQueue, registry: &mio::Registry) -> io::Result<Self> {
-        for descriptor in queue.get_wake_descriptors() {
-            registry.register(
-                &mut SourceFd(&descriptor.as_raw_fd()),
-                COMPLETION_TOKEN,
-                mio::Interest::READABLE,
-            )?;
-        }
+    pub fn new(queue: DiskQueue, registrar: &Registrar) -> io::Result<Self> {
+        queue.get_wake_descriptors().try_for_each(|descriptor| registrar.register(descriptor, DISK_SLOT))?;
         Ok(Self { queue })
+    }
+
+    /// Moves the queue's descriptors from the thread `previous_index` to that of `registrar`.
+    pub fn register_again(&self, registrar: &Registrar, previous_index: usize) -> io::Result<()> {
+        self.queue.get_wake_descriptors().try_for_each(|descriptor| {
+            registrar.deregister(descriptor, previous_index)?;
+            registrar.register(descriptor, DISK_SLOT)
+        })
     }
 
     /// Passes the time and the completions to `store`. Call it before `poll_event`.

@@ -17,9 +17,9 @@ pub(super) struct WaitRecorder {
     pauses: Vec<LongWait>,
     /// When the shard must run next, while it has active targets.
     check_due_at: Option<Timestamp>,
-    /// This iteration's events were polled after a pause, so they name the sockets that became readable during it.
-    has_polled_after_pause: bool,
-    /// The start of a pause that the previous iteration noticed without such events.
+    /// When the thread last polled. Events from after a pause name the sockets that became readable during it.
+    polled_at: Timestamp,
+    /// The start of a pause that an earlier iteration noticed without such events.
     unpolled_pause_start: Option<Timestamp>,
 }
 
@@ -67,8 +67,8 @@ impl WaitRecorder {
         self.check_due_at.filter(|due_at| now > *due_at + MIN_PAUSE)
     }
 
-    pub fn start_iteration(&mut self, now: Timestamp, has_events: bool) {
-        self.has_polled_after_pause = has_events && self.find_missed_check(now).is_some();
+    pub fn start_iteration(&mut self, polled_at: Timestamp) {
+        self.polled_at = polled_at;
     }
 
     /// Returns the start of the pause during which the data that is read `now` may have arrived.
@@ -83,13 +83,14 @@ impl WaitRecorder {
         if let Some(start) = pause_start {
             self.record_pause(now - start, WaitSource { cause: WaitCause::Process, ..Default::default() });
         }
-        self.unpolled_pause_start = pause_start.filter(|_| !self.has_polled_after_pause);
+        self.unpolled_pause_start =
+            self.find_pause_start(now).filter(|start| self.polled_at <= *start + MIN_PAUSE);
         let due_at = self.check_due_at.filter(|due_at| *due_at > now);
         self.check_due_at = has_active_targets.then(|| due_at.unwrap_or(now + CHECK_INTERVAL));
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.check_due_at
+        self.unpolled_pause_start.or(self.check_due_at)
     }
 
     pub fn take_waits(&mut self) -> Vec<LongWait> {
@@ -113,7 +114,7 @@ mod tests {
             let mut recorder = WaitRecorder::default();
             recorder.check_for_pause(Timestamp::ZERO, true);
             let pause_starts = event_flags.map(|has_events| {
-                recorder.start_iteration(resumed_at, has_events);
+                recorder.start_iteration(if has_events { resumed_at } else { Timestamp::ZERO });
                 let pause_start = recorder.find_pause_start(resumed_at);
                 recorder.check_for_pause(resumed_at, true);
                 pause_start

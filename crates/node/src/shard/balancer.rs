@@ -1,0 +1,268 @@
+//! Decides which thread runs each shard.
+//!
+//! A thread that serves more events sleeps less often and keeps its caches warm, so the shards share as few threads as
+//! can carry their load. journal/shard-threads.md has the measurements.
+
+use std::time::Duration;
+
+use voldrain_types::Timestamp;
+
+/// A thread passes half of its load to an unused one if it uses more than this fraction of a core, and its rounds are
+/// longer than `SPLIT_ROUND_DURATION`. The load alone says little, because the cost of an event falls as rounds grow.
+const SPLIT_LOAD: f64 = 0.75;
+const SPLIT_ROUND_DURATION: Duration = Duration::from_micros(300);
+/// The time constant of the averages that are compared with those limits.
+const TIME_CONSTANT: Duration = Duration::from_millis(30);
+/// Two threads are merged if the sum of their loads is below `SPLIT_LOAD`. They are also merged if it is below this,
+/// and their rounds together are shorter than `SPLIT_ROUND_DURATION`.
+const MAX_MERGED_LOAD: f64 = 1.25;
+/// The time between two attempts to merge. It doubles when a split undoes a merge.
+const MIN_MERGE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_MERGE_INTERVAL: Duration = Duration::from_secs(16);
+
+/// What a thread has measured since its last report.
+pub(super) struct LoadReport<BusyTimes> {
+    pub duration: Duration,
+    /// The mean time from the end of one wait for events to the start of the next, weighted by that time. An event
+    /// that finds the thread busy waits for half of it on average.
+    pub round_duration: Duration,
+    /// The index and the busy time of each of the thread's shards.
+    pub busy_times: BusyTimes,
+}
+
+#[derive(Clone, Default)]
+struct ShardLoad {
+    thread_index: usize,
+    /// An exponential moving average, as a fraction of a core.
+    recent_load: f64,
+    /// Since `Balancer::interval_start`.
+    busy_time: Duration,
+}
+
+/// There are as many threads as shards, and all shards start on the first.
+pub(super) struct Balancer {
+    shards: Vec<ShardLoad>,
+    /// For each thread, an exponential moving average of `LoadReport::round_duration`.
+    round_durations: Vec<Duration>,
+    interval_start: Timestamp,
+    merge_interval: Duration,
+    merged_at: Option<Timestamp>,
+    is_stopped: bool,
+}
+
+impl Balancer {
+    pub fn new(shard_count: usize) -> Self {
+        Self {
+            shards: vec![ShardLoad::default(); shard_count],
+            round_durations: vec![Duration::ZERO; shard_count],
+            interval_start: Timestamp::ZERO,
+            merge_interval: MIN_MERGE_INTERVAL,
+            merged_at: None,
+            is_stopped: false,
+        }
+    }
+
+    pub fn get_thread_index(&self, shard_index: usize) -> usize {
+        self.shards[shard_index].thread_index
+    }
+
+    pub fn count_used_threads(&self) -> usize {
+        (0..self.shards.len()).filter(|index| self.iter_shards(*index).next().is_some()).count()
+    }
+
+    /// Assigns each shard to the thread with its index for good, so that the stores close in parallel.
+    pub fn stop(&mut self) {
+        self.is_stopped = true;
+        self.shards.iter_mut().enumerate().for_each(|(index, shard)| shard.thread_index = index);
+    }
+
+    /// Returns whether a shard has a new thread.
+    pub fn handle_report(
+        &mut self,
+        now: Timestamp,
+        thread_index: usize,
+        report: LoadReport<impl Iterator<Item = (usize, Duration)>>,
+    ) -> bool {
+        let weight = 1.0 - (-report.duration.div_duration_f64(TIME_CONSTANT)).exp();
+        for (shard_index, busy_time) in report.busy_times {
+            let shard = &mut self.shards[shard_index];
+            shard.recent_load += weight * (busy_time.div_duration_f64(report.duration) - shard.recent_load);
+            shard.busy_time += busy_time;
+        }
+        let round_duration = &mut self.round_durations[thread_index];
+        *round_duration = round_duration.mul_f64(1.0 - weight) + report.round_duration.mul_f64(weight);
+        !self.is_stopped && (self.split_thread(now, thread_index) || self.merge_threads(now))
+    }
+
+    #[cfg(test)]
+    pub fn assign_shard(&mut self, shard_index: usize, thread_index: usize) {
+        self.shards[shard_index].thread_index = thread_index;
+    }
+
+    fn iter_shards(&self, thread_index: usize) -> impl Iterator<Item = &ShardLoad> {
+        self.shards.iter().filter(move |shard| shard.thread_index == thread_index)
+    }
+
+    fn split_thread(&mut self, now: Timestamp, thread_index: usize) -> bool {
+        let load: f64 = self.iter_shards(thread_index).map(|shard| shard.recent_load).sum();
+        if load <= SPLIT_LOAD
+            || self.round_durations[thread_index] <= SPLIT_ROUND_DURATION
+            || self.iter_shards(thread_index).count() < 2
+        {
+            return false;
+        }
+        let unused_index = (0..self.shards.len()).find(|index| self.iter_shards(*index).next().is_none());
+        let thread_indexes = [thread_index, unused_index.expect("there is a thread for each shard")];
+        let mut shards =
+            Vec::from_iter(self.shards.iter_mut().filter(|shard| shard.thread_index == thread_index));
+        shards.sort_by(|left, right| right.recent_load.total_cmp(&left.recent_load));
+        let mut loads = [0.0; 2];
+        for shard in shards {
+            let side = usize::from(loads[1] < loads[0]);
+            loads[side] += shard.recent_load;
+            shard.thread_index = thread_indexes[side];
+        }
+        if let Some(merged_at) = self.merged_at.take() {
+            let is_merge_undone = now < merged_at + MAX_MERGE_INTERVAL;
+            self.merge_interval = if is_merge_undone {
+                MAX_MERGE_INTERVAL.min(self.merge_interval * 2)
+            } else {
+                MIN_MERGE_INTERVAL
+            };
+        }
+        self.start_interval(now);
+        true
+    }
+
+    /// Merges the two used threads with the least load.
+    fn merge_threads(&mut self, now: Timestamp) -> bool {
+        let duration = now.saturating_sub(self.interval_start);
+        if duration < self.merge_interval {
+            return false;
+        }
+        let mut busy_times = Vec::from_iter((0..self.shards.len()).filter_map(|index| {
+            Some((
+                self.iter_shards(index).map(|shard| shard.busy_time).reduce(|sum, time| sum + time)?,
+                index,
+            ))
+        }));
+        busy_times.sort_unstable();
+        self.start_interval(now);
+        let [(source_time, source_index), (destination_time, destination_index), ..] = busy_times[..] else {
+            return false;
+        };
+        let has_short_rounds = self.round_durations[source_index] + self.round_durations[destination_index]
+            < SPLIT_ROUND_DURATION;
+        let max_load = if has_short_rounds { MAX_MERGED_LOAD } else { SPLIT_LOAD };
+        if (source_time + destination_time).div_duration_f64(duration) >= max_load {
+            return false;
+        }
+        for shard in self
+            .shards
+            .iter_mut()
+            .filter(|shard| [source_index, destination_index].contains(&shard.thread_index))
+        {
+            // The loads on two threads overestimate the load on one.
+            (shard.thread_index, shard.recent_load) = (destination_index, 0.0);
+        }
+        self.merged_at = Some(now);
+        true
+    }
+
+    fn start_interval(&mut self, now: Timestamp) {
+        self.interval_start = now;
+        self.shards.iter_mut().for_each(|shard| shard.busy_time = Duration::ZERO);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WINDOW: Duration = Duration::from_millis(10);
+
+    struct Fixture {
+        balancer: Balancer,
+        now: Timestamp,
+        round_duration: Duration,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            Self {
+                balancer: Balancer::new(4),
+                now: Timestamp::ZERO,
+                round_duration: Duration::from_millis(1),
+            }
+        }
+
+        /// Offers `loads` for `duration_ms`, of which a thread carries at most 1, and returns the number of changes.
+        fn apply_loads(&mut self, loads: [f64; 4], duration_ms: u32) -> usize {
+            let mut change_count = 0;
+            for _ in 0..duration_ms / WINDOW.as_millis() as u32 {
+                self.now += WINDOW;
+                let thread_indexes = self.get_thread_indexes();
+                for thread_index in 0..4 {
+                    let shards = (0..4).filter(|index| thread_indexes[*index] == thread_index);
+                    let scale = shards.clone().map(|index| loads[index]).sum::<f64>().max(1.0);
+                    let busy_times = shards.map(|index| (index, WINDOW.mul_f64(loads[index] / scale)));
+                    let report =
+                        LoadReport { duration: WINDOW, round_duration: self.round_duration, busy_times };
+                    change_count += usize::from(self.balancer.handle_report(self.now, thread_index, report));
+                }
+            }
+            change_count
+        }
+
+        fn get_thread_indexes(&self) -> [usize; 4] {
+            std::array::from_fn(|index| self.balancer.get_thread_index(index))
+        }
+    }
+
+    #[test]
+    fn thread_count_follows_the_load() {
+        let mut fixture = Fixture::new();
+        for (load, duration_ms, expected_count) in
+            [(0.15, 5000, 1), (0.3, 100, 2), (0.9, 100, 4), (0.3, 1000, 2), (0.0, 1000, 1)]
+        {
+            fixture.apply_loads([load; 4], duration_ms);
+            assert_eq!(fixture.balancer.count_used_threads(), expected_count, "at a load of {load}");
+            assert_eq!(fixture.apply_loads([load; 4], 60_000), 0, "at a load of {load}");
+        }
+    }
+
+    #[test]
+    fn busy_thread_with_short_rounds_keeps_its_shards_and_takes_more() {
+        let mut fixture = Fixture::new();
+        fixture.apply_loads([0.22; 4], 1000);
+        assert_eq!(fixture.balancer.count_used_threads(), 2);
+        fixture.round_duration = Duration::from_micros(100);
+        assert_eq!(fixture.apply_loads([0.22; 4], 60_000), 1);
+        assert_eq!(fixture.balancer.count_used_threads(), 1);
+    }
+
+    #[test]
+    fn saturated_shard_gets_its_own_thread() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.apply_loads([0.02, 0.0, 2.0, 0.05], 10_000), 1);
+        assert_eq!(fixture.get_thread_indexes(), [1, 1, 0, 1]);
+    }
+
+    #[test]
+    fn periodic_bursts_rarely_meet_a_merged_thread() {
+        let mut fixture = Fixture::new();
+        let mut run_minute = || -> usize {
+            (0..60).map(|_| fixture.apply_loads([0.3; 4], 200) + fixture.apply_loads([0.05; 4], 800)).sum()
+        };
+        run_minute();
+        assert!(run_minute() <= 8);
+    }
+
+    #[test]
+    fn stopped_shards_stay_on_their_own_threads() {
+        let mut fixture = Fixture::new();
+        fixture.balancer.stop();
+        fixture.apply_loads([0.0; 4], 1000);
+        assert_eq!(fixture.get_thread_indexes(), [0, 1, 2, 3]);
+    }
+}

@@ -1,0 +1,211 @@
+//! One thread, which runs any number of shards. It waits for their sockets, messages, timers and disk completions in
+//! one system call, and blocks nowhere else.
+//!
+//! A shard that moves leaves its sockets registered with its previous thread, so that the move takes constant time.
+//! That thread forwards the next event of each socket, upon which the shard registers the socket anew.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use mio::unix::SourceFd;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
+use voldrain_types::Timestamp;
+
+use super::balancer::LoadReport;
+use super::cpu_probe::get_thread_cpu_time;
+use super::event_loop::Shard;
+use super::registration::decode_token;
+use super::threads::ThreadSet;
+use super::{ShardMessage, ShardSet};
+use crate::socket::ReceiveBuffer;
+
+const MAX_EVENT_COUNT: usize = 256;
+const TIMER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
+/// The most passes over the shards between two polls. Later passes deliver the messages between the thread's shards.
+const MAX_PASS_COUNT: usize = 3;
+/// The least time between two reports to the balancer.
+const LOAD_WINDOW: Duration = Duration::from_millis(10);
+
+pub(super) struct Worker {
+    index: usize,
+    shard_set: ShardSet,
+    threads: Arc<ThreadSet>,
+    shards: Vec<Box<Shard>>,
+    poll: mio::Poll,
+    busy_poll: Duration,
+    /// A descriptor instead of a poll timeout, which has a resolution of one millisecond.
+    timer: OwnedFd,
+    timer_deadline: Timestamp,
+    receive_buffer: ReceiveBuffer,
+    window_start: Timestamp,
+    /// The thread's CPU time at `window_start`.
+    window_cpu_time: Duration,
+    /// The sum of the squared durations of the rounds since `window_start`, in seconds.
+    squared_round_sum: f64,
+}
+
+impl Worker {
+    pub fn new(
+        index: usize,
+        shard_set: ShardSet,
+        shards: Vec<Box<Shard>>,
+        poll: mio::Poll,
+        busy_poll: Duration,
+    ) -> io::Result<Self> {
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER_TOKEN, mio::Interest::READABLE)?;
+        Ok(Self {
+            index,
+            threads: shard_set.get_threads().clone(),
+            window_start: shard_set.get_time(),
+            shard_set,
+            shards,
+            poll,
+            busy_poll,
+            timer,
+            timer_deadline: Timestamp::ZERO,
+            receive_buffer: ReceiveBuffer::default(),
+            window_cpu_time: Duration::ZERO,
+            squared_round_sum: 0.0,
+        })
+    }
+
+    /// Runs until the shard with the thread's index has stopped, or another thread has failed.
+    pub fn run(&mut self) -> io::Result<()> {
+        let mut events = mio::Events::with_capacity(MAX_EVENT_COUNT);
+        while !self.is_finished() {
+            self.wait_for_events(&mut events)?;
+            let polled_at = self.shard_set.get_time();
+            self.threads.set_busy_since(self.index, polled_at);
+            self.threads.signals[self.index].take_notification();
+            if self.threads.is_exchange_due(self.index) {
+                self.exchange_shards(polled_at)?;
+            }
+            events.iter().for_each(|event| self.dispatch_event(event));
+            let now = self.run_shards(polled_at)?;
+            self.squared_round_sum += (now - polled_at).as_secs_f64().powi(2);
+            if now >= self.window_start + LOAD_WINDOW {
+                self.finish_load_window(now);
+            }
+            self.set_timer(now)?;
+            self.threads.set_busy_since(self.index, Timestamp::ZERO);
+        }
+        Ok(())
+    }
+
+    pub fn close_shards(self) -> Result<()> {
+        self.shards.into_iter().try_for_each(|shard| shard.close())
+    }
+
+    fn is_finished(&self) -> bool {
+        matches!(&self.shards[..], [shard] if shard.is_stopping && usize::from(shard.core.index) == self.index)
+            || self.threads.has_failed()
+    }
+
+    fn wait_for_events(&mut self, events: &mut mio::Events) -> io::Result<()> {
+        let signal = &self.threads.signals[self.index];
+        let mut poll_events = |events: &mut _, timeout| loop {
+            match self.poll.poll(events, timeout) {
+                // Linux interrupts the wait after SIGCONT, and for io_uring's task work.
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => return result,
+            }
+        };
+        if !self.busy_poll.is_zero() && !self.shards.is_empty() {
+            let start = Instant::now();
+            while !signal.is_notified() && start.elapsed() < self.busy_poll {
+                poll_events(events, Some(Duration::ZERO))?;
+                if !events.is_empty() {
+                    return Ok(());
+                }
+                std::thread::yield_now();
+            }
+        }
+        poll_events(events, (!signal.prepare_to_block()).then_some(Duration::ZERO))
+    }
+
+    fn exchange_shards(&mut self, now: Timestamp) -> io::Result<()> {
+        if self.shards.is_empty() {
+            (self.window_start, self.window_cpu_time) = (now, get_thread_cpu_time());
+        }
+        self.threads.exchange_shards(self.index, &mut self.shards);
+        self.shard_set.get_metrics().shard_threads.set(self.threads.count_used_threads() as i64);
+        self.shards.iter_mut().try_for_each(|shard| shard.attach_to_thread(self.index))
+    }
+
+    fn dispatch_event(&mut self, event: &mio::event::Event) {
+        let (shard_index, slot) = decode_token(event.token());
+        // The others are the tokens of the waker and the timer.
+        if shard_index < self.shard_set.get_shard_count().into() {
+            match self.shards.iter_mut().find(|shard| usize::from(shard.core.index) == shard_index) {
+                Some(shard) => shard.handle_event(slot, event),
+                None => {
+                    self.shard_set.get_shard(shard_index as u16).send(ShardMessage::ForwardedEvent { slot })
+                }
+            }
+        }
+    }
+
+    /// Runs each shard that has work, and returns the time afterwards.
+    fn run_shards(&mut self, polled_at: Timestamp) -> io::Result<Timestamp> {
+        let mut now = polled_at;
+        for pass_index in 0..MAX_PASS_COUNT {
+            for shard in &mut self.shards {
+                // A shard that is due again at once has more input of its own, which must not delay the next poll.
+                let is_due = pass_index == 0 && shard.deadline <= now;
+                if is_due || self.shard_set.get_shard(shard.core.index).is_notified() {
+                    shard.run_iteration(polled_at, &mut self.receive_buffer)?;
+                    let start = std::mem::replace(&mut now, self.shard_set.get_time());
+                    shard.busy_time += now - start;
+                }
+            }
+            let signal = &self.threads.signals[self.index];
+            if pass_index + 1 == MAX_PASS_COUNT || !signal.is_notified() {
+                break;
+            }
+            signal.take_notification();
+        }
+        Ok(now)
+    }
+
+    /// Divides the thread's CPU time among its shards, and reports their loads.
+    fn finish_load_window(&mut self, now: Timestamp) {
+        let duration = now - std::mem::replace(&mut self.window_start, now);
+        let previous_cpu_time = std::mem::replace(&mut self.window_cpu_time, get_thread_cpu_time());
+        let busy_time: Duration = self.shards.iter().map(|shard| shard.busy_time).sum();
+        if busy_time.is_zero() {
+            return;
+        }
+        let cpu_ratio = (self.window_cpu_time - previous_cpu_time).div_duration_f64(busy_time);
+        // A further thread does not help against time in which this one was preempted.
+        let busy_times = self
+            .shards
+            .iter()
+            .map(|shard| (shard.core.index.into(), shard.busy_time.mul_f64(cpu_ratio.min(1.0))));
+        let round_duration =
+            Duration::from_secs_f64(std::mem::take(&mut self.squared_round_sum) / busy_time.as_secs_f64());
+        self.threads.report_load(now, self.index, LoadReport { duration, round_duration, busy_times });
+        for shard in &mut self.shards {
+            shard.unsampled_cpu_time += std::mem::take(&mut shard.busy_time).mul_f64(cpu_ratio);
+        }
+    }
+
+    fn set_timer(&mut self, now: Timestamp) -> io::Result<()> {
+        let deadline = self.shards.iter().map(|shard| shard.deadline).min().unwrap_or(Timestamp::MAX);
+        if deadline <= now || self.threads.is_exchange_due(self.index) {
+            self.threads.signals[self.index].notify();
+        } else if deadline != Timestamp::MAX && (deadline < self.timer_deadline || self.timer_deadline <= now)
+        {
+            self.timer_deadline = deadline;
+            let it_value = (deadline - now).try_into().map_err(io::Error::other)?;
+            let setting = Itimerspec { it_value, it_interval: Default::default() };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
+        }
+        Ok(())
+    }
+}
