@@ -88,6 +88,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Closing a rollout's window](rollout-windows.md)
 - [A rollout's report: a ring of slots beside the reconciler's records](rollout-report.md)
 - [The health gate of a rollout](health-gate.md)
+- [A rollout beside slow and degraded nodes](slow-nodes-in-rollouts.md)
 
 ## The controller and its store
 

@@ -31,6 +31,9 @@ pub struct RolloutSettings {
     pub max_latency_ms: Option<u64>,
     /// How many more volumes than at the start may lack a replica. Default: 0.1% of all.
     pub max_degraded_volumes: Option<u64>,
+    /// How many running nodes may be degraded, slow or late with their catch-up without holding a wave. Default: 2% of
+    /// all nodes, and at most 10% of the restarted ones.
+    pub max_unhealthy_nodes: Option<u64>,
     /// How many volumes one wave may leave with a single full replica. Waves shrink to meet it. Default: no limit.
     pub max_exposed_volumes: Option<u64>,
     /// Applies until the next request that starts or resumes the rollout.

@@ -91,6 +91,10 @@ pub struct RunArgs {
     /// Hold while more volumes than this have lost a replica since the start [default: 0.1% of the volumes]
     #[arg(long, value_name = "COUNT", help_heading = "Health gate")]
     max_degraded_volumes: Option<u64>,
+    /// Go on beside this many running nodes that are degraded, slow or late with their catch-up [default: 2% of the
+    /// nodes, and at most 10% of the restarted ones]
+    #[arg(long, value_name = "COUNT", help_heading = "Health gate")]
+    max_unhealthy_nodes: Option<u64>,
     /// Let restarted nodes serve load for this long before the next wave [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Health gate")]
     settle_time: Option<Duration>,
@@ -131,6 +135,7 @@ impl RunArgs {
                 max_latency_ms: convert(self.max_latency),
                 max_degraded_volumes: self.max_degraded_volumes,
                 max_exposed_volumes: self.max_exposed_volumes,
+                max_unhealthy_nodes: self.max_unhealthy_nodes,
                 health_gate_disabled: self.no_health_gate,
                 daemon_only: self.daemon_only,
                 control_plane_hosts: [

@@ -74,7 +74,7 @@ pub struct RolloutEntry {
     pub intermediate_run: Option<RunId>,
     /// Its command has run without success, so it stays retired while it waits for the next attempt.
     pub is_repeated: bool,
-    /// It has restarted, and another label has kept it from catching up. Later waves do not wait for it.
+    /// It has restarted, and its catch-up is slow or another label prevents it. Later waves do not wait for it.
     pub is_deferred: bool,
     /// Its runner has given up the command that is `Started`, so only an operator resolves it.
     pub has_timed_out: bool,

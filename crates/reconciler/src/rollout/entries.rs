@@ -159,7 +159,8 @@ impl Pass<'_> {
             }
             entry.message =
                 Some(format!("it restarted, and catches up once these labels are removed: {other_labels}"));
-            if !std::mem::replace(&mut entry.is_deferred, true) {
+            entry.is_deferred = true;
+            if node.record.drain_labels.contains_key(&rollout.label) {
                 self.remove_label(ACTOR, entry.node, &rollout.label);
             }
             return;

@@ -144,9 +144,10 @@ impl Gate<'_> {
         wave: &[NodeId],
         pauses: Option<&ExcessivePauses>,
     ) -> Option<Hold> {
-        (self.check_restarted_nodes(rollout))
+        let tolerated_nodes = self.list_tolerated_nodes(rollout);
+        (self.check_restarted_nodes(rollout, &tolerated_nodes))
             .or_else(|| Some(Hold::new(HoldReason::UnhealthyNode, describe_unsafe_wave(self.cluster, wave)?)))
-            .or_else(|| self.check_redundancy(rollout))
+            .or_else(|| self.check_redundancy(rollout, tolerated_nodes))
             .or_else(|| self.check_latency(rollout))
             .or_else(|| self.check_pauses(rollout, pauses?))
     }
@@ -172,14 +173,25 @@ impl Gate<'_> {
             .then(|| format!("the restarted node {} is offline or stopping", node.record.name))
     }
 
-    fn check_restarted_nodes(&self, rollout: &RolloutRecord) -> Option<Hold> {
+    fn check_restarted_nodes(
+        &self,
+        rollout: &RolloutRecord,
+        tolerated_nodes: &BTreeSet<NodeId>,
+    ) -> Option<Hold> {
         let describe_disk_fault = |node: &Node| {
             let is_exempt = |disk: &DiskKey| rollout.baseline.faulty_disks.contains(&(node.record.id, *disk));
             let disk = iter_faulty_disks(node).find(|disk| !is_exempt(disk))?;
             Some(format!("{} does not work", describe_disk(node, disk)))
         };
-        let faults = Vec::from_iter(self.iter_restarted_nodes(rollout).filter_map(|node| {
-            Some((node.record.id, describe_node_fault(node).or_else(|| describe_disk_fault(node))?))
+        let mut faults = Vec::from_iter(self.iter_restarted_nodes(rollout).filter_map(|node| {
+            let fault = describe_node_fault(node).filter(|_| !tolerated_nodes.contains(&node.record.id));
+            Some((node.record.id, fault.or_else(|| describe_disk_fault(node))?))
+        }));
+        let late = rollout.entries.iter().filter(|entry| {
+            self.is_catching_up_late(rollout, entry) && !tolerated_nodes.contains(&entry.node)
+        });
+        faults.extend(late.map(|entry| {
+            (entry.node, format!("node {} has not caught up", self.cluster.get_node_name(entry.node)))
         }));
         let (_, fault) = faults.first()?;
         let names = self.cluster.abbreviate_node_names(faults.iter().map(|(id, _)| *id));
@@ -207,10 +219,10 @@ impl Gate<'_> {
         self.cluster.volumes.iter().filter(|(_, volume)| is_degraded(volume)).map(|(id, _)| *id).collect()
     }
 
-    fn check_redundancy(&self, rollout: &RolloutRecord) -> Option<Hold> {
+    fn check_redundancy(&self, rollout: &RolloutRecord, tolerated_nodes: BTreeSet<NodeId>) -> Option<Hold> {
         let skipped = rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Skipped);
         let mut exempt_nodes = rollout.baseline.unhealthy_nodes.clone();
-        exempt_nodes.extend(skipped.map(|entry| entry.node));
+        exempt_nodes.extend(skipped.map(|entry| entry.node).chain(tolerated_nodes));
         let mut degraded = self.list_degraded_volumes(|id| exempt_nodes.contains(&id));
         degraded.retain(|id| match self.is_volume_unavailable(id) {
             true => !rollout.baseline.unavailable_volumes.contains(id),

@@ -23,6 +23,7 @@ mod schedule;
 mod start;
 mod stop_conditions;
 mod timers;
+mod tolerance;
 mod waves;
 mod window;
 
@@ -273,6 +274,7 @@ impl Pass<'_> {
                     (entry.step, entry.is_deferred) = (RolloutStep::Skipped, false);
                 }
             } else {
+                self.defer_slow_catch_up(&mut rollout, index);
                 self.advance_entry(&mut rollout, index);
             }
         }

@@ -164,6 +164,7 @@ fn merge_settings(stored: &RolloutSettings, requested: RolloutSettings) -> Resul
         max_latency_ms: requested.max_latency_ms.or(stored.max_latency_ms),
         max_degraded_volumes: requested.max_degraded_volumes.or(stored.max_degraded_volumes),
         max_exposed_volumes: requested.max_exposed_volumes.or(stored.max_exposed_volumes),
+        max_unhealthy_nodes: requested.max_unhealthy_nodes.or(stored.max_unhealthy_nodes),
         control_plane_hosts: hosts.into_iter().collect(),
         ..requested
     };

@@ -10,6 +10,7 @@ pub(super) enum NodeCondition {
     NotRestarted,
     RestartedDuringCommand,
     OfflineDuringCatchUp,
+    SlowCatchUp,
     HostsNotReconnected,
     StopCondition,
     Unavailable,

@@ -40,6 +40,7 @@ mod rollout_deltas;
 mod rollout_evidence;
 mod rollout_gate;
 mod rollout_phases;
+mod rollout_tolerance;
 mod rollout_waves;
 mod saved_records;
 mod store_positions;

@@ -44,6 +44,8 @@ pub struct ModelNode {
     pub blocks_hosts: bool,
     pub has_failed_storage: bool,
     pub has_lost_blocks: bool,
+    /// Its full replicas that are syncing do not become ready.
+    pub is_copying_stalled: bool,
     /// Targets report that its replicas time out, its own targets too.
     pub has_replica_timeouts: bool,
     /// It deletes no replica, as while a recorded disk is absent.
@@ -592,7 +594,9 @@ impl Model {
                 MemberHealth::Failed(FailureReason::Timeout)
             } else if node.has_failed_storage {
                 MemberHealth::Failed(FailureReason::Refused)
-            } else if member.role == Role::Syncing && member.is_full() && self.is_copying_stalled
+            } else if member.role == Role::Syncing
+                && member.is_full()
+                && (self.is_copying_stalled || node.is_copying_stalled)
                 || matches!(node.replica_condition, Some(ReplicaCondition::Incomplete { .. }))
             {
                 MemberHealth::Behind

@@ -11,7 +11,7 @@ define_schema! {
         2 => name: String,
         3 => run: u64,
         4 => failure_domain: String,
-        130 => upgrade_group: Option<u32>,
+        270 => upgrade_group: Option<u32>,
         5 => capacity_bytes: u64,
         6 => shard_count: u32,
         7 => replication_endpoint: Endpoint,
