@@ -19,6 +19,7 @@ use voldrain_types::{BLOCK_SIZE, LONG_WAIT_THRESHOLD, ReplicaId, SequenceNumber,
 use crate::changes::Change;
 use crate::context::{Context, SpaceDemand};
 use crate::devices::{LoadedPage, Pins, Waiter};
+use crate::discards::may_free_space;
 use crate::format::{Address, BLOCK_BYTES, EXTENT_BLOCKS, count_regions, get_length, push_range};
 use crate::io::{Lane, Purpose};
 use crate::log::Acknowledgement;
@@ -153,6 +154,19 @@ fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
         unlogged_bytes: unlogged_bytes + part_count.saturating_sub(block_count) * BLOCK_BYTES,
         reserved_block_count,
     }
+}
+
+/// Whether `action` may reserve `block_count` blocks, even if it overwrites no block.
+fn has_space(context: &Context, id: ReplicaId, action: &Action, is_bypassed: bool, block_count: u64) -> bool {
+    if !is_bypassed && action.count_data_blocks() > 0 {
+        return context.has_space_for_new_data(block_count);
+    }
+    let mut zeroed_ranges = action.list_zeroed_ranges().peekable();
+    context.get_available_block_count() >= block_count as i64
+        && (is_bypassed
+            || zeroed_ranges.peek().is_none()
+            || context.has_space_for_stamps(block_count)
+            || zeroed_ranges.any(|blocks| may_free_space(context, id, &blocks)))
 }
 
 /// Applies a record of the log, which was submitted or is replayed.
@@ -378,11 +392,7 @@ impl Admission {
             if self.is_throttled(context, id, cost) {
                 return Some(WaitReason::Writeback);
             }
-            let has_space = match is_bypassed || action.count_data_blocks() == 0 {
-                true => context.get_available_block_count() >= cost.reserved_block_count as i64,
-                false => context.has_space_for_new_data(cost.reserved_block_count),
-            };
-            if !has_space {
+            if !has_space(context, id, action, is_bypassed, cost.reserved_block_count) {
                 return Some(WaitReason::Space { block_count: cost.reserved_block_count });
             }
         }
@@ -494,6 +504,7 @@ impl Admission {
             Some(wait_reason @ WaitReason::Space { block_count }) if context.devices.containers.is_full() => {
                 let log_bytes = get_cost(&record.action, record.route != Route::Log).log_bytes;
                 if context.get_available_block_count() < block_count as i64
+                    || record.action.count_data_blocks() == 0
                     || !self.check_overwrite(context, id)
                 {
                     return Err(wait_reason);

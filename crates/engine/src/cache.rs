@@ -1,30 +1,35 @@
 //! Caches of pages and data blocks. Neither needs invalidation: each key or value names one version.
 
 use bytes::Bytes;
-use quick_cache::UnitWeighter;
 use quick_cache::unsync::DefaultLifecycle;
+use quick_cache::{UnitWeighter, Weighter};
 use rustc_hash::FxBuildHasher;
 use voldrain_types::SequenceNumber;
 
 use crate::StoreConfig;
 use crate::format::BLOCK_BYTES;
-use crate::format::pages::PagePointer;
+use crate::format::pages::{PagePointer, pack_group_page};
 use crate::map_id::MapId;
 
-/// The memory of one cached block, with its key and bookkeeping.
-const ITEM_BYTES: u64 = BLOCK_BYTES + 192;
+/// The memory of a cached item's key and bookkeeping.
+const ITEM_OVERHEAD_BYTES: u64 = 192;
+const BLOCK_ITEM_BYTES: u64 = BLOCK_BYTES + ITEM_OVERHEAD_BYTES;
 
-type Table<Key, Value> = quick_cache::unsync::Cache<Key, Value, UnitWeighter, FxBuildHasher>;
+#[derive(Clone)]
+struct PageWeighter;
 
-fn create_table<Key: Eq + std::hash::Hash, Value>(item_count: u64) -> Table<Key, Value> {
-    Table::with(item_count, UnitWeighter, FxBuildHasher, DefaultLifecycle::default())
+impl Weighter<PagePointer, Bytes> for PageWeighter {
+    fn weight(&self, _: &PagePointer, page: &Bytes) -> u64 {
+        page.len() as u64 + ITEM_OVERHEAD_BYTES
+    }
 }
 
-/// Returns how many group pages, leaves and blocks the caches may hold.
+type Table<Key, Value, Weight> = quick_cache::unsync::Cache<Key, Value, Weight, FxBuildHasher>;
+
+/// Returns the bytes of group pages and of leaves, and the number of blocks, that the caches may hold.
 fn get_capacities(config: &StoreConfig) -> [u64; 3] {
     let leaf_bytes = config.cache_bytes / 4;
-    [config.map_cache_bytes, leaf_bytes, config.cache_bytes - leaf_bytes]
-        .map(|size_bytes| size_bytes / ITEM_BYTES)
+    [config.map_cache_bytes, leaf_bytes, (config.cache_bytes - leaf_bytes) / BLOCK_ITEM_BYTES]
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,26 +46,28 @@ struct CachedBlock {
 
 pub struct Cache {
     /// By `PageKind`.
-    pages: [Table<PagePointer, Bytes>; 2],
-    blocks: Table<(MapId, u64), CachedBlock>,
+    pages: [Table<PagePointer, Bytes, PageWeighter>; 2],
+    blocks: Table<(MapId, u64), CachedBlock, UnitWeighter>,
     has_block_capacity: bool,
 }
 
 impl Cache {
     pub fn new(config: &StoreConfig) -> Self {
-        let [group_count, leaf_count, block_count] = get_capacities(config);
+        let [group_bytes, leaf_bytes, block_count] = get_capacities(config);
         Self {
-            pages: [group_count, leaf_count].map(create_table),
-            blocks: create_table(block_count),
+            pages: [group_bytes, leaf_bytes].map(|size_bytes| {
+                Table::with(size_bytes, PageWeighter, FxBuildHasher, DefaultLifecycle::default())
+            }),
+            blocks: Table::with(block_count, UnitWeighter, FxBuildHasher, DefaultLifecycle::default()),
             has_block_capacity: block_count > 0,
         }
     }
 
     /// Evicts what exceeds the sizes in `config`.
     pub fn set_capacity(&mut self, config: &StoreConfig) {
-        let [group_count, leaf_count, block_count] = get_capacities(config);
-        self.pages[PageKind::Group as usize].set_capacity(group_count);
-        self.pages[PageKind::Leaf as usize].set_capacity(leaf_count);
+        let [group_bytes, leaf_bytes, block_count] = get_capacities(config);
+        self.pages[PageKind::Group as usize].set_capacity(group_bytes);
+        self.pages[PageKind::Leaf as usize].set_capacity(leaf_bytes);
         self.blocks.set_capacity(block_count);
         self.has_block_capacity = block_count > 0;
     }
@@ -69,8 +76,10 @@ impl Cache {
         self.pages[kind as usize].get(&pointer)
     }
 
-    pub fn insert_page(&mut self, kind: PageKind, pointer: PagePointer, page: Bytes) {
-        self.pages[kind as usize].insert(pointer, page);
+    /// Copies `page`, because the allocator takes twice the size for an aligned buffer.
+    pub fn insert_page(&mut self, kind: PageKind, pointer: PagePointer, page: &[u8]) {
+        let page = if kind == PageKind::Group { pack_group_page(page) } else { page.into() };
+        self.pages[kind as usize].insert(pointer, page.into());
     }
 
     pub fn remove_page(&mut self, kind: PageKind, pointer: PagePointer) {

@@ -62,6 +62,12 @@ impl Context {
         self.get_available_block_count() - block_count as i64 >= self.get_headroom_block_count() / 2
     }
 
+    /// Whether `block_count` blocks can be used for a discard that frees nothing. A quarter of the headroom is kept for
+    /// overwrites and for other discards.
+    pub fn has_space_for_stamps(&self, block_count: u64) -> bool {
+        self.get_available_block_count() - block_count as i64 >= self.get_headroom_block_count() / 4
+    }
+
     pub fn get_space_balance(&self, demand: SpaceDemand) -> SpaceBalance {
         let free_extent_count = self.devices.allocator.get_free_extent_count();
         if self.tree.maps.is_empty() {

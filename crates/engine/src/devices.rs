@@ -241,7 +241,7 @@ impl Devices {
         // Writeback replaces the leaf that it loads.
         if let Some(page) = page.as_ref().filter(|_| lane != Lane::Writeback || load.kind == PageKind::Group)
         {
-            self.cache.insert_page(load.kind, pointer, page.clone());
+            self.cache.insert_page(load.kind, pointer, page);
         }
         Some((LoadedPage { pointer, page, read_error }, load.waiters))
     }
@@ -287,7 +287,7 @@ impl Devices {
         let page = page.freeze();
         let checksum = compute_metadata_checksum(&page);
         let pointer = PagePointer { address: self.add_to_batch(BatchKind::Pages, page.clone()), checksum };
-        self.cache.insert_page(kind, pointer, page);
+        self.cache.insert_page(kind, pointer, &page);
         pointer
     }
 

@@ -18,6 +18,7 @@ mod context;
 mod deferred_changes;
 mod depth;
 mod devices;
+mod discards;
 mod disk;
 mod disk_probe;
 mod error;

@@ -42,6 +42,41 @@ impl Group {
         }
     }
 
+    /// Returns the group whose `base` describes `regions`.
+    pub fn new_with_base(base: GroupBase, regions: &[Region]) -> Self {
+        Self {
+            base,
+            pending_regions: Vec::new(),
+            max_stamp: regions.iter().map(Region::get_max_stamp).max().unwrap_or_default(),
+            block_count: regions.iter().map(Region::get_allocated_block_count).sum::<u64>() as u32,
+        }
+    }
+
+    /// Returns a group without a page, if all but `max_pending_count` of `regions` are zeros with one stamp.
+    pub fn from_regions(regions: &[Region], max_pending_count: usize) -> Option<Self> {
+        // One of the first `max_pending_count + 1` regions has that stamp.
+        regions.iter().take(max_pending_count + 1).find_map(|base| {
+            let Region::Zeros { stamp } = *base else { return None };
+            let other_regions = (0..=u8::MAX).zip(regions.iter().copied()).filter(|(_, entry)| entry != base);
+            other_regions.clone().nth(max_pending_count).is_none().then(|| {
+                let mut pending_regions = Vec::from_iter(other_regions);
+                pending_regions.shrink_to_fit();
+                Self { pending_regions, ..Self::new_with_base(GroupBase::Zeros { stamp }, regions) }
+            })
+        })
+    }
+
+    /// Returns the entries of all regions. `page` is `None` if the group has no page or has lost it.
+    pub fn list_regions(&self, page: Option<&[u8]>) -> [Region; GROUP_REGIONS as usize] {
+        let mut regions = std::array::from_fn(|index| match (self.base, page) {
+            (GroupBase::Zeros { stamp }, _) => Region::Zeros { stamp },
+            (GroupBase::Page(_), Some(page)) => Region::read_from(page, index),
+            (GroupBase::Page(_), None) => Region::Unreadable { max_stamp: self.max_stamp },
+        });
+        self.pending_regions.iter().for_each(|(index, entry)| regions[usize::from(*index)] = *entry);
+        regions
+    }
+
     /// Returns the entry of `region`, which may be its index in the group or in the replica.
     pub fn find_region(&self, region: u64, devices: &Devices, pins: &Pins) -> Result<Region, PageKey> {
         let index = (region % GROUP_REGIONS) as u8;
@@ -171,6 +206,10 @@ impl BlockMap {
 
     pub fn find_next_group(&self, first_index: u64) -> Option<(u64, &Group)> {
         self.groups.range(first_index..).next().map(|(index, group)| (*index, group))
+    }
+
+    pub fn list_groups(&self, indexes: Range<u64>) -> impl Iterator<Item = &Group> {
+        self.groups.range(indexes).map(|(_, group)| group)
     }
 
     pub fn get_group_end(&self) -> u64 {

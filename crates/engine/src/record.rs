@@ -238,13 +238,26 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
 }
 
 impl Action {
+    /// Returns the entry or the extents that change blocks.
+    pub fn get_contents(&self) -> (Option<&Entry>, &[Extent]) {
+        match self {
+            Self::Apply(Record::Append { entry, .. }) => (Some(entry), &[]),
+            Self::Apply(Record::Install { extents, .. }) => (None, extents),
+            _ => (None, &[]),
+        }
+    }
+
+    pub fn list_zeroed_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let (entry, extents) = self.get_contents();
+        let zeros = entry.filter(|entry| matches!(entry.operation, Operation::Zero { .. }));
+        let copied_zeros = extents.iter().filter(|extent| extent.content == ExtentContent::Zeros);
+        (zeros.map(|entry| entry.operation.get_blocks()).into_iter())
+            .chain(copied_zeros.map(|extent| extent.blocks.clone()))
+    }
+
     /// Returns each part of the data, with its blocks.
     pub fn list_data(&self) -> impl Iterator<Item = (Range<u64>, &Bytes)> {
-        let (entry, extents) = match self {
-            Self::Apply(Record::Append { entry, .. }) => (Some(entry), &[][..]),
-            Self::Apply(Record::Install { extents, .. }) => (None, &extents[..]),
-            _ => (None, &[][..]),
-        };
+        let (entry, extents) = self.get_contents();
         let entry_data = entry.and_then(|entry| Some((entry.operation.get_blocks(), get_entry_data(entry)?)));
         let extent_data = extents.iter().filter_map(|extent| match &extent.content {
             ExtentContent::Data(data) => Some((extent.blocks.clone(), data)),

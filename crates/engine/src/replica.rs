@@ -47,7 +47,7 @@ pub struct Replica {
 pub fn count_reserved_blocks(entry: &Entry, is_bypassed: bool) -> u64 {
     let blocks = entry.operation.get_blocks();
     match entry.operation {
-        Operation::StartEpoch => 0,
+        Operation::StartEpoch | Operation::Zero { block_count: 0, .. } => 0,
         Operation::Zero { .. } => 4,
         Operation::Write { .. } => {
             count_regions(&blocks) + 2 + if is_bypassed { 0 } else { 2 * get_length(&blocks) }

@@ -5,34 +5,30 @@
 //!
 //! Invariant: no step runs before the generation is durable in the log, which repairs a torn overwrite.
 
+mod group;
+mod leaf;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use voldrain_disk_io::Buffer;
-use voldrain_types::{BLOCK_SIZE, SequenceNumber};
+use voldrain_types::SequenceNumber;
 
+use self::group::store_region;
+use self::leaf::LeafBuilder;
 use crate::cache::PageKind;
-use crate::changes::{Change, Content, get_checksum};
+use crate::changes::{Change, Content};
 use crate::context::Context;
 use crate::deferred_changes::defer_changes;
 use crate::devices::{LoadedPage, PageKey, Pins, Waiter};
-use crate::format::checksum::compute_data_checksum;
-use crate::format::messages::{CatalogChange, DeferredChange};
-use crate::format::pages::{
-    BlockContent, BlockEntry, LeafSummary, MAX_STAMP, PagePointer, Region, Run, list_block_entries,
-};
-use crate::format::{
-    GROUP_BLOCKS, GROUP_REGIONS, REGION_BLOCKS, count_whole_units, get_length, get_unit_blocks,
-};
+use crate::format::messages::DeferredChange;
+use crate::format::pages::{PagePointer, Region};
+use crate::format::{GROUP_BLOCKS, GROUP_REGIONS, REGION_BLOCKS, count_whole_units, get_unit_blocks};
 use crate::io::Lane;
 use crate::map::{Group, GroupBase, GroupLookup, MapId};
 
 /// Bounds the time of one call of `advance`, in regions and ranges of groups.
 const MAX_UNITS_PER_CALL: usize = 16;
-/// Larger writes are not worth a place in the cache until they are read.
-const MAX_CACHED_WRITE_BLOCKS: u64 = 16;
 
 /// The changes within one region, or a range of zeros that spans several.
 struct Step {
@@ -349,174 +345,6 @@ fn apply_to_region(
     if let Some(group) = new_group {
         context.tree.insert_group(step.map, group_index, group);
     }
-    let map = context.tree.get_map_mut(step.map);
-    map.frozen_changes.release_page();
-    let is_group_finished =
-        map.frozen_changes.find_changes(get_unit_blocks(group_index, GROUP_BLOCKS)).next().is_none();
-    let group = map.update_group(group_index, |group| {
-        group.set_region(region, entry);
-        group.block_count += entry.get_allocated_block_count() as u32;
-        group.block_count -= old_entry.get_allocated_block_count() as u32;
-    });
-    let group = group.expect("the group exists or was just inserted");
-    if group.pending_regions.len() <= context.config.max_pending_regions {
-        let change = group.describe_regions(group_index, &[((region % GROUP_REGIONS) as u8, entry)]);
-        context.tree.add_entry(step.map, CatalogChange::PutGroup(change));
-    } else if is_group_finished {
-        // The new page also covers the earlier regions of this checkpoint that got no catalog entry.
-        let group = group.clone();
-        rewrite_group_page(context, step.map, group_index, group, group_page);
-    }
-    if is_group_finished {
-        context.tree.get_map_mut(step.map).frozen_changes.release_page();
-    }
+    store_region(context, step.map, region, (old_entry, entry), group_page);
     Ok(())
-}
-
-fn rewrite_group_page(context: &mut Context, map: MapId, index: u64, group: Group, old_page: Option<Bytes>) {
-    let mut page = context.devices.io.pool.allocate(BLOCK_SIZE);
-    let fill_page = |page: &mut [u8], entry: Region| {
-        (0..GROUP_REGIONS as usize).for_each(|index| entry.write_to(page, index))
-    };
-    match (group.base, old_page) {
-        (GroupBase::Zeros { stamp }, _) => fill_page(&mut page, Region::Zeros { stamp }),
-        (GroupBase::Page(_), Some(old_page)) => page.copy_from_slice(&old_page),
-        (GroupBase::Page(_), None) => fill_page(&mut page, Region::Unreadable { max_stamp: group.max_stamp }),
-    }
-    if let GroupBase::Page(pointer) = group.base {
-        context.devices.cache.remove_page(PageKind::Group, pointer);
-        context.tree.free_later(pointer.address..pointer.address + 1);
-    }
-    group.pending_regions.iter().for_each(|(index, entry)| entry.write_to(&mut page, (*index).into()));
-    let stamps = (0..GROUP_REGIONS as usize).map(|index| Region::read_from(&page, index).get_max_stamp());
-    let max_stamp = stamps.max().unwrap_or(group.max_stamp);
-    let pointer = context.devices.write_page(PageKind::Group, page);
-    context.tree.get_map_mut(map).containers.insert(context.devices.containers.get_index(pointer.address));
-    let group = Group { base: GroupBase::Page(pointer), pending_regions: Vec::new(), max_stamp, ..group };
-    context.tree.insert_group(map, index, group);
-}
-
-/// The next version of a leaf.
-struct LeafBuilder {
-    map: MapId,
-    page: Buffer,
-    /// An upper bound of the stamps that are lost.
-    max_lost_stamp: SequenceNumber,
-    /// Blocks that need addresses, each with its index, stamp and checksum.
-    new_blocks: Vec<(usize, SequenceNumber, u32)>,
-    new_data: Vec<Bytes>,
-}
-
-impl LeafBuilder {
-    fn new(context: &Context, map: MapId, old_entry: Region, old_leaf: Option<Bytes>) -> Self {
-        let mut page = context.devices.io.pool.allocate(BLOCK_SIZE);
-        let fill_page = |page: &mut [u8], entry: BlockEntry| {
-            (0..REGION_BLOCKS as usize).for_each(|index| entry.write_to(page, index))
-        };
-        match (old_entry, old_leaf) {
-            (_, Some(old_leaf)) => page.copy_from_slice(&old_leaf),
-            (Region::Zeros { stamp }, None) => {
-                fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros })
-            }
-            (Region::SplitZeros { stamp, range_stamp, first_index, last_index }, None) => {
-                fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros });
-                let entry = BlockEntry { stamp: range_stamp, content: BlockContent::Zeros };
-                (first_index..=last_index).for_each(|index| entry.write_to(&mut page, index.into()));
-            }
-            (Region::Leaf(_) | Region::Unreadable { .. }, None) => {
-                fill_page(&mut page, BlockEntry::UNREADABLE)
-            }
-        }
-        Self {
-            map,
-            page,
-            max_lost_stamp: old_entry.get_max_stamp(),
-            new_blocks: Vec::new(),
-            new_data: Vec::new(),
-        }
-    }
-
-    fn apply_change(&mut self, context: &mut Context, change: Change) {
-        let stamp = change.stamp;
-        let checkpointed = context.tree.maps[&self.map].get_checkpointed_sequence();
-        let replaces_lost_stamp = change.replaces_lost_stamp(self.max_lost_stamp.min(checkpointed));
-        for (offset, block) in (0..).zip(change.blocks.clone()) {
-            let index = (block % REGION_BLOCKS) as usize;
-            let old = BlockEntry::read_from(&self.page, index);
-            if !change.replaces_stamp(old.stamp) || (old == BlockEntry::UNREADABLE && !replaces_lost_stamp) {
-                change.slice_blocks(block..block + 1).discard(&mut context.tree.freed);
-                continue;
-            }
-            let content = match &change.content {
-                Content::Zeros => BlockContent::Zeros,
-                Content::Corrupt => {
-                    if stamp == BlockEntry::UNREADABLE.stamp {
-                        self.max_lost_stamp = MAX_STAMP;
-                    }
-                    BlockContent::Corrupt
-                }
-                Content::Bypassed { address, checksums } => BlockContent::Stored {
-                    address: address + offset,
-                    checksum: get_checksum(checksums, offset),
-                },
-                Content::Logged(data) => {
-                    let data = data.slice(offset as usize * BLOCK_SIZE..(offset as usize + 1) * BLOCK_SIZE);
-                    let checksum = compute_data_checksum(&data);
-                    if get_length(&change.blocks) <= MAX_CACHED_WRITE_BLOCKS {
-                        context.devices.cache.insert_block(self.map, block, stamp, checksum, &data);
-                    }
-                    let Some(address) = old.get_address() else {
-                        self.new_blocks.push((index, stamp, checksum));
-                        self.new_data.push(data);
-                        continue;
-                    };
-                    context.devices.write_block(address, data);
-                    BlockContent::Stored { address, checksum }
-                }
-            };
-            let entry = BlockEntry { stamp, content };
-            if let Some(address) = old.get_address().filter(|address| Some(*address) != entry.get_address()) {
-                context.tree.free_later(address..address + 1);
-            }
-            entry.write_to(&mut self.page, index);
-        }
-    }
-
-    /// Writes the new blocks and the leaf, and returns the region's entry.
-    fn write_leaf(mut self, context: &mut Context) -> Region {
-        let (devices, map) = (&mut context.devices, context.tree.get_map_mut(self.map));
-        for (address, (index, stamp, checksum)) in
-            devices.write_new_blocks(self.new_data).into_iter().zip(self.new_blocks)
-        {
-            map.containers.insert(devices.containers.get_index(address));
-            BlockEntry { stamp, content: BlockContent::Stored { address, checksum } }
-                .write_to(&mut self.page, index);
-        }
-        if let Some(region) = Region::from_zeroed_leaf(&self.page) {
-            return region;
-        }
-        let (mut max_stamp, mut stored_block_count) = (SequenceNumber(0), 0);
-        let (mut run, mut longest_run) = (Run::default(), Run::default());
-        for (index, entry) in list_block_entries(&self.page).enumerate() {
-            max_stamp = max_stamp.max(if entry == BlockEntry::UNREADABLE {
-                self.max_lost_stamp
-            } else {
-                entry.stamp
-            });
-            let Some(address) = entry.get_address() else { continue };
-            stored_block_count += 1;
-            if run.get_addresses().end != address
-                || usize::from(run.first_index) + usize::from(run.block_count) != index
-            {
-                run = Run { address, first_index: index as u8, block_count: 0 };
-            }
-            run.block_count += 1;
-            if run.block_count > longest_run.block_count {
-                longest_run = run;
-            }
-        }
-        let page = devices.write_page(PageKind::Leaf, self.page);
-        map.containers.insert(devices.containers.get_index(page.address));
-        Region::Leaf(LeafSummary { page, max_stamp, stored_block_count, longest_run })
-    }
 }

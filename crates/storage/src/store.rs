@@ -153,6 +153,10 @@ pub trait ReplicaStore {
     /// that checksum.
     fn has_weak_checksums(&self, replica: ReplicaId) -> bool;
 
+    /// Returns a part of `blocks` outside which every committed block is zeros. It reads nothing from the disk, so that
+    /// part may have zeros too.
+    fn find_nonzero_blocks(&self, replica: ReplicaId, blocks: Range<u64>) -> Range<u64>;
+
     /// Creates an empty replica.
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId);
 

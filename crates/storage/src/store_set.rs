@@ -101,6 +101,10 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
         self.get_store(replica).has_weak_checksums(replica)
     }
 
+    fn find_nonzero_blocks(&self, replica: ReplicaId, blocks: Range<u64>) -> Range<u64> {
+        self.get_store(replica).find_nonzero_blocks(replica, blocks)
+    }
+
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {
         self.open_replica(replica, volume, DiskKey::DataDirectory);
     }

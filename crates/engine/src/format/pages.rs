@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
-use super::{Address, REGION_BLOCKS};
+use super::{Address, GROUP_REGIONS, REGION_BLOCKS};
 
 /// A stamp has 56 bits.
 pub const MAX_STAMP: SequenceNumber = SequenceNumber((1 << 56) - 1);
@@ -227,11 +227,38 @@ impl Region {
         entry
     }
 
+    /// `group_page` may be a result of `pack_group_page`.
     pub fn read_from(group_page: &[u8], index: usize) -> Self {
-        Self::decode(&group_page.as_chunks().0[index])
+        let (entries, index) = match group_page.len() {
+            BLOCK_SIZE => (group_page, index),
+            _ => (&group_page[GROUP_REGIONS as usize..], group_page[index].into()),
+        };
+        Self::decode(&entries.as_chunks().0[index])
     }
 
     pub fn write_to(&self, group_page: &mut [u8], index: usize) {
         group_page.as_chunks_mut().0[index] = self.encode();
+    }
+}
+
+/// Returns the form in which the cache holds `page`: for each region the index of its entry, and then the entries, of
+/// which regions of zeros share one. If that is not shorter, it returns a copy of `page`.
+pub fn pack_group_page(page: &[u8]) -> Box<[u8]> {
+    let (mut indexes, mut entries) = (Vec::new(), Vec::new());
+    let mut last_zeros = None;
+    for entry in page.as_chunks::<REGION_ENTRY_BYTES>().0 {
+        let index = last_zeros.filter(|index| entries[*index] == *entry).unwrap_or_else(|| {
+            entries.push(*entry);
+            entries.len() - 1
+        });
+        if matches!(Region::decode(entry), Region::Zeros { .. }) {
+            last_zeros = Some(index);
+        }
+        indexes.push(index as u8);
+    }
+    if indexes.len() + entries.as_flattened().len() < BLOCK_SIZE {
+        [&indexes, entries.as_flattened()].concat().into()
+    } else {
+        page.into()
     }
 }

@@ -9,6 +9,7 @@ use voldrain_types::{DiskKey, ReplicaId, VolumeId};
 
 use super::{Lifecycle, Store};
 use crate::admission::log_action;
+use crate::discards::find_nonzero_blocks;
 use crate::disk_probe::DiskProbe;
 use crate::query::QueryKind;
 use crate::record::{Action, DataSource, align_record_data, validate_record};
@@ -37,6 +38,11 @@ impl ReplicaStore for Store {
 
     fn has_weak_checksums(&self, replica: ReplicaId) -> bool {
         self.context.replicas.get_replica(replica).is_some_and(|replica| replica.has_weak_checksums)
+    }
+
+    fn find_nonzero_blocks(&self, id: ReplicaId, blocks: Range<u64>) -> Range<u64> {
+        let Some(replica) = self.context.replicas.get_replica(id) else { return blocks };
+        find_nonzero_blocks(&self.context, replica, self.admission.list_queued_changes(id), blocks)
     }
 
     fn create_replica(&mut self, replica: ReplicaId, volume: VolumeId) {

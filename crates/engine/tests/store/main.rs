@@ -3,6 +3,7 @@
 mod behaviour;
 mod bypass;
 mod corruption;
+mod discards;
 mod lost_blocks;
 mod model;
 mod read_errors;

@@ -192,10 +192,22 @@ impl Simulation {
         self.histories[replica.0 as usize].states.push((self.last_index, is_awaited, model));
     }
 
+    fn check_nonzero_blocks(&self, replica: ReplicaId) {
+        let model = self.histories[replica.0 as usize].states.last().unwrap().2.as_ref().unwrap();
+        for (block, (_, value)) in &model.blocks {
+            let is_nonzero = !self.store.find_nonzero_blocks(replica, *block..block + 1).is_empty();
+            assert!(
+                is_nonzero || *value == Value::Pattern(0),
+                "block {block} has {value:?} instead of zeros"
+            );
+        }
+    }
+
     fn start_query(&mut self, replica: ReplicaId) {
         let Some(state) = self.store.get_state(replica) else { return };
         let after = state.committed.sequence.0.saturating_sub(self.random.random_range(0..20));
         let (tag, is_read) = (self.generate_number(), self.random.random());
+        self.check_nonzero_blocks(replica);
         let blocks =
             if is_read { choose_short_range(&mut self.random) } else { choose_long_range(&mut self.random) };
         if is_read {

@@ -10,11 +10,11 @@ use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber, Timestamp, VolumeId}
 use crate::behaviour::BLOCKS_IN_100_GIB;
 use crate::support::*;
 
-fn build_config() -> StoreConfig {
+pub fn build_config() -> StoreConfig {
     StoreConfig { max_log_bytes: 2 * MIB, ..StoreConfig::default() }
 }
 
-fn write_sequentially(store: &mut Store, replica: ReplicaId, size_mib: u64, pattern: u64) -> bool {
+pub fn write_sequentially(store: &mut Store, replica: ReplicaId, size_mib: u64, pattern: u64) -> bool {
     (0..size_mib).all(|index| {
         let index = commit_operation(store, replica, build_write(index * 256, 256, pattern));
         is_durable(&run_until_idle(store), replica, index)
@@ -277,7 +277,7 @@ fn store_on_a_full_disk_gets_the_space_that_another_has_freed() {
     );
 }
 
-fn commit_durably(store: &mut Store, replica: ReplicaId, operation: Operation) -> bool {
+pub fn commit_durably(store: &mut Store, replica: ReplicaId, operation: Operation) -> bool {
     let index = commit_operation(store, replica, operation);
     is_durable(&run_until_idle(store), replica, index)
 }

@@ -1,0 +1,143 @@
+//! Applies changes to the leaf of one region.
+
+use bytes::Bytes;
+use voldrain_disk_io::Buffer;
+use voldrain_types::{BLOCK_SIZE, SequenceNumber};
+
+use crate::cache::PageKind;
+use crate::changes::{Change, Content, get_checksum};
+use crate::context::Context;
+use crate::format::checksum::compute_data_checksum;
+use crate::format::pages::{
+    BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region, Run, list_block_entries,
+};
+use crate::format::{REGION_BLOCKS, get_length};
+use crate::map::MapId;
+
+/// Larger writes are not worth a place in the cache until they are read.
+const MAX_CACHED_WRITE_BLOCKS: u64 = 16;
+
+/// The next version of a leaf.
+pub struct LeafBuilder {
+    map: MapId,
+    page: Buffer,
+    /// An upper bound of the stamps that are lost.
+    max_lost_stamp: SequenceNumber,
+    /// Blocks that need addresses, each with its index, stamp and checksum.
+    new_blocks: Vec<(usize, SequenceNumber, u32)>,
+    new_data: Vec<Bytes>,
+}
+
+impl LeafBuilder {
+    pub fn new(context: &Context, map: MapId, old_entry: Region, old_leaf: Option<Bytes>) -> Self {
+        let mut page = context.devices.io.pool.allocate(BLOCK_SIZE);
+        let fill_page = |page: &mut [u8], entry: BlockEntry| {
+            (0..REGION_BLOCKS as usize).for_each(|index| entry.write_to(page, index))
+        };
+        match (old_entry, old_leaf) {
+            (_, Some(old_leaf)) => page.copy_from_slice(&old_leaf),
+            (Region::Zeros { stamp }, None) => {
+                fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros })
+            }
+            (Region::SplitZeros { stamp, range_stamp, first_index, last_index }, None) => {
+                fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros });
+                let entry = BlockEntry { stamp: range_stamp, content: BlockContent::Zeros };
+                (first_index..=last_index).for_each(|index| entry.write_to(&mut page, index.into()));
+            }
+            (Region::Leaf(_) | Region::Unreadable { .. }, None) => {
+                fill_page(&mut page, BlockEntry::UNREADABLE)
+            }
+        }
+        Self {
+            map,
+            page,
+            max_lost_stamp: old_entry.get_max_stamp(),
+            new_blocks: Vec::new(),
+            new_data: Vec::new(),
+        }
+    }
+
+    pub fn apply_change(&mut self, context: &mut Context, change: Change) {
+        let stamp = change.stamp;
+        let checkpointed = context.tree.maps[&self.map].get_checkpointed_sequence();
+        let replaces_lost_stamp = change.replaces_lost_stamp(self.max_lost_stamp.min(checkpointed));
+        for (offset, block) in (0..).zip(change.blocks.clone()) {
+            let index = (block % REGION_BLOCKS) as usize;
+            let old = BlockEntry::read_from(&self.page, index);
+            if !change.replaces_stamp(old.stamp) || (old == BlockEntry::UNREADABLE && !replaces_lost_stamp) {
+                change.slice_blocks(block..block + 1).discard(&mut context.tree.freed);
+                continue;
+            }
+            let content = match &change.content {
+                Content::Zeros => BlockContent::Zeros,
+                Content::Corrupt => {
+                    if stamp == BlockEntry::UNREADABLE.stamp {
+                        self.max_lost_stamp = MAX_STAMP;
+                    }
+                    BlockContent::Corrupt
+                }
+                Content::Bypassed { address, checksums } => BlockContent::Stored {
+                    address: address + offset,
+                    checksum: get_checksum(checksums, offset),
+                },
+                Content::Logged(data) => {
+                    let data = data.slice(offset as usize * BLOCK_SIZE..(offset as usize + 1) * BLOCK_SIZE);
+                    let checksum = compute_data_checksum(&data);
+                    if get_length(&change.blocks) <= MAX_CACHED_WRITE_BLOCKS {
+                        context.devices.cache.insert_block(self.map, block, stamp, checksum, &data);
+                    }
+                    let Some(address) = old.get_address() else {
+                        self.new_blocks.push((index, stamp, checksum));
+                        self.new_data.push(data);
+                        continue;
+                    };
+                    context.devices.write_block(address, data);
+                    BlockContent::Stored { address, checksum }
+                }
+            };
+            let entry = BlockEntry { stamp, content };
+            if let Some(address) = old.get_address().filter(|address| Some(*address) != entry.get_address()) {
+                context.tree.free_later(address..address + 1);
+            }
+            entry.write_to(&mut self.page, index);
+        }
+    }
+
+    /// Writes the new blocks and the leaf, and returns the region's entry.
+    pub fn write_leaf(mut self, context: &mut Context) -> Region {
+        let (devices, map) = (&mut context.devices, context.tree.get_map_mut(self.map));
+        for (address, (index, stamp, checksum)) in
+            devices.write_new_blocks(self.new_data).into_iter().zip(self.new_blocks)
+        {
+            map.containers.insert(devices.containers.get_index(address));
+            BlockEntry { stamp, content: BlockContent::Stored { address, checksum } }
+                .write_to(&mut self.page, index);
+        }
+        if let Some(region) = Region::from_zeroed_leaf(&self.page) {
+            return region;
+        }
+        let (mut max_stamp, mut stored_block_count) = (SequenceNumber(0), 0);
+        let (mut run, mut longest_run) = (Run::default(), Run::default());
+        for (index, entry) in list_block_entries(&self.page).enumerate() {
+            max_stamp = max_stamp.max(if entry == BlockEntry::UNREADABLE {
+                self.max_lost_stamp
+            } else {
+                entry.stamp
+            });
+            let Some(address) = entry.get_address() else { continue };
+            stored_block_count += 1;
+            if run.get_addresses().end != address
+                || usize::from(run.first_index) + usize::from(run.block_count) != index
+            {
+                run = Run { address, first_index: index as u8, block_count: 0 };
+            }
+            run.block_count += 1;
+            if run.block_count > longest_run.block_count {
+                longest_run = run;
+            }
+        }
+        let page = devices.write_page(PageKind::Leaf, self.page);
+        map.containers.insert(devices.containers.get_index(page.address));
+        Region::Leaf(LeafSummary { page, max_stamp, stored_block_count, longest_run })
+    }
+}
