@@ -2,7 +2,7 @@
 //!
 //! A record waits in its replica's queue while its data is written past the log, or while writeback, the
 //! log or the free space cannot take it. It is visible meanwhile, and other replicas pass it. On a full disk, so does
-//! the commit of its replica's logged entries, which frees the blocks that they replace.
+//! the commit of its replica's logged entries, which frees the blocks that they replace, and the release of a snapshot.
 //!
 //! Invariant: a record in the log has the space that its writeback needs.
 
@@ -13,8 +13,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_disk_io::{Operation, WriteData};
-use voldrain_storage::{LogIndex, Record, ReplicaState, StoreEvent};
-use voldrain_types::{BLOCK_SIZE, LONG_WAIT_THRESHOLD, ReplicaId, SequenceNumber, Timestamp, VolumeId};
+use voldrain_storage::{Entry, LogIndex, Operation as EntryOperation, Record, ReplicaState, StoreEvent};
+use voldrain_types::{
+    BLOCK_SIZE, LONG_WAIT_THRESHOLD, ReplicaId, SequenceNumber, Snapshot, Timestamp, VolumeId,
+};
 
 use crate::changes::Change;
 use crate::context::{Context, SpaceDemand};
@@ -128,11 +130,16 @@ struct Cost {
     reserved_block_count: u64,
 }
 
+fn get_snapshot_bytes(snapshot: &Snapshot) -> u64 {
+    DESCRIPTOR_BYTES + snapshot.name.len() as u64
+}
+
 fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
     let block_count = action.count_data_blocks();
     let (part_count, reserved_block_count) = match action {
         Action::Apply(Record::Append { entry, .. }) => (1, count_reserved_blocks(entry, is_bypassed)),
-        Action::Apply(Record::Install { extents, .. }) => {
+        Action::Apply(Record::Install { .. } | Record::InstallOlderVersions { .. }) => {
+            let extents = action.get_contents().1;
             let page_count: u64 = extents.iter().map(|extent| count_regions(&extent.blocks).min(4) + 1).sum();
             (extents.len() as u64, page_count + if is_bypassed { 0 } else { block_count })
         }
@@ -142,6 +149,17 @@ fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
         Action::Apply(Record::Skip { lineage, .. }) => lineage.epoch_ends.len() as u64,
         _ => 0,
     };
+    let snapshot_bytes = match action {
+        Action::Apply(Record::Skip { snapshots, .. }) => snapshots.iter().map(get_snapshot_bytes).sum(),
+        Action::Apply(Record::Append {
+            entry: Entry { operation: EntryOperation::CreateSnapshot(snapshot), .. },
+            ..
+        }) => get_snapshot_bytes(snapshot),
+        Action::Apply(Record::InstallOlderVersions { versions, .. }) => {
+            versions.lost_blocks.len() as u64 * POSITION_BYTES
+        }
+        _ => 0,
+    };
     let data_bytes = block_count * BLOCK_BYTES;
     let (logged_bytes, unlogged_bytes) =
         if is_bypassed { (0, data_bytes / BYPASS_DISCOUNT) } else { (data_bytes, 0) };
@@ -149,10 +167,19 @@ fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
         log_bytes: logged_bytes
             + (part_count + 1) * DESCRIPTOR_BYTES
             + block_count * 8
-            + position_count * POSITION_BYTES,
+            + position_count * POSITION_BYTES
+            + snapshot_bytes,
         // A part without data still changes a leaf.
         unlogged_bytes: unlogged_bytes + part_count.saturating_sub(block_count) * BLOCK_BYTES,
         reserved_block_count,
+    }
+}
+
+/// Returns the pages that `action` may need in the snapshot maps of the replica `id`.
+fn count_snapshot_pages(context: &Context, id: ReplicaId, action: &Action) -> u64 {
+    match context.replicas.get_replica(id).and_then(|replica| replica.snapshots.get_newest_snapshot()) {
+        Some(_) => get_cost(action, true).reserved_block_count,
+        None => 0,
     }
 }
 
@@ -263,6 +290,15 @@ impl Admission {
         self.queues.get(&id).into_iter().flat_map(|queue| &queue.changes).map(|(_, change)| change)
     }
 
+    /// Returns the blocks of which the replica's queued copies may lack an older version.
+    pub fn list_queued_snapshot_losses(&self, id: ReplicaId) -> impl Iterator<Item = &Range<u64>> {
+        let records = self.queues.get(&id).into_iter().flat_map(|queue| &queue.records);
+        records.flat_map(|record| match &record.action {
+            Action::Apply(Record::InstallOlderVersions { versions, .. }) => &versions.lost_blocks[..],
+            _ => &[],
+        })
+    }
+
     pub fn has_queued_repair(&self) -> bool {
         let mut records = self.queues.values().flat_map(|queue| &queue.records);
         records.any(|record| matches!(record.action, Action::Apply(Record::Install { progress: None, .. })))
@@ -332,9 +368,7 @@ impl Admission {
         let mut add_change = |change| queue.changes.push_back((index, change));
         match &action {
             Action::Apply(record) => {
-                if let Record::Install { extents, source, .. } = record {
-                    DataSource::Logged.list_install_changes(extents, source.as_ref(), &mut add_change);
-                }
+                DataSource::Logged.list_install_changes(record, &mut add_change);
                 // From the first damaged entry on, the data in memory may be corrupt.
                 let first_damaged = queue.state.first_damaged_entry;
                 let tail_sources =
@@ -392,8 +426,9 @@ impl Admission {
             if self.is_throttled(context, id, cost) {
                 return Some(WaitReason::Writeback);
             }
-            if !has_space(context, id, action, is_bypassed, cost.reserved_block_count) {
-                return Some(WaitReason::Space { block_count: cost.reserved_block_count });
+            let block_count = cost.reserved_block_count + count_snapshot_pages(context, id, action);
+            if !has_space(context, id, action, is_bypassed, block_count) {
+                return Some(WaitReason::Space { block_count });
             }
         }
         (!context.log.reserve_room(cost.log_bytes)).then_some(WaitReason::LogRoom)
@@ -469,6 +504,7 @@ impl Admission {
         let is_out_of_space = pressure.space.block_count > 0 && context.devices.containers.is_full();
         if is_out_of_space {
             self.log_queued_commits(context);
+            self.log_queued_releases(context);
         }
         pressure.needs_checkpoint = (needs_log_room && context.log.is_growth_refused()) || is_out_of_space;
         pressure
@@ -485,6 +521,22 @@ impl Admission {
                 && context.log.reserve_room(get_cost(&action, false).log_bytes)
             {
                 log_action(context, *id, None, &action, DataSource::Logged);
+                context.has_more_work = true;
+            }
+        }
+    }
+
+    /// Logs the queued releases of snapshots, after which the records before them may need no space.
+    fn log_queued_releases(&self, context: &mut Context) {
+        for (id, record) in
+            self.turns.iter().flat_map(|id| self.queues[id].records.iter().map(|record| (*id, record)))
+        {
+            let Action::Apply(Record::ReleaseSnapshot(snapshot)) = record.action else { continue };
+            let state = &context.replicas.get_replica(id).expect("a record's replica exists").state;
+            if state.list_retained_snapshots().any(|retained| retained == snapshot)
+                && context.log.reserve_room(get_cost(&record.action, false).log_bytes)
+            {
+                log_action(context, id, None, &record.action, DataSource::Logged);
                 context.has_more_work = true;
             }
         }
@@ -547,7 +599,7 @@ impl Admission {
         Ok(())
     }
 
-    /// Whether the replica's first record writes only blocks that have space already. If a page is needed
+    /// Whether the replica's first record writes only blocks that have space, and that no snapshot keeps. If a page is needed
     /// to tell, it starts to load it and returns false.
     fn check_overwrite(&mut self, context: &mut Context, id: ReplicaId) -> bool {
         let (Some(queue), Some(replica)) = (self.queues.get_mut(&id), context.replicas.get_replica(id))
@@ -555,6 +607,7 @@ impl Admission {
             return false;
         };
         let map = &context.tree.maps[&replica.map];
+        let newest_snapshot = replica.snapshots.get_newest_snapshot();
         let first_unallocated = queue.records[0].action.list_data().find_map(|(blocks, _)| {
             let mut view = View::new(
                 map,
@@ -566,7 +619,11 @@ impl Admission {
             let mut block = blocks.start;
             while block < blocks.end {
                 match view.find_blocks(block, None) {
-                    (Lookup::Found(_, Source::Memory(_) | Source::Stored { .. }), end) => block = end,
+                    (Lookup::Found(stamp, Source::Memory(_) | Source::Stored { .. }), end)
+                        if Some(stamp) > newest_snapshot =>
+                    {
+                        block = end
+                    }
                     (lookup, _) => return Some(lookup),
                 }
             }

@@ -229,6 +229,10 @@ impl Allocator {
         self.marked = is_marking.then(BTreeMap::new);
     }
 
+    pub fn is_marking(&self) -> bool {
+        self.marked.is_some()
+    }
+
     pub fn mark_reachable(&mut self, addresses: Range<Address>) {
         let Some(marked) = &mut self.marked else { return };
         for (extent, blocks) in split_by_extent(addresses) {

@@ -84,10 +84,18 @@ impl Contents {
             let change = change.ok_or("an entry has a kind that this build does not know")?;
             check_ranges(&change)?;
             match change {
-                CatalogChange::PutMap(put) | CatalogChange::PutDeferredMap(put) => {
+                CatalogChange::PutMap(put)
+                | CatalogChange::PutDeferredMap(put)
+                | CatalogChange::PutMapWithSnapshots(put) => {
                     let map = self.maps.entry(id).or_default();
                     map.owner = put.replica.map_or(Owner::Garbage, Owner::Replica);
                     map.containers = put.containers.into_iter().collect();
+                }
+                CatalogChange::PutSnapshotMap(put) => {
+                    self.maps.entry(id).or_default().owner = Owner::Snapshot {
+                        live_map: MapId(put.live_map),
+                        sequence: SequenceNumber(put.sequence),
+                    };
                 }
                 CatalogChange::RemoveMap(_) => drop(self.maps.remove(&id)),
                 CatalogChange::ZeroGroups(zeros) => {

@@ -38,7 +38,25 @@ pub fn get_checksum(checksums: &[u8], index: u64) -> u32 {
     u32::from_le_bytes(checksums.as_chunks().0[index as usize])
 }
 
+/// Which of two copies of one write stays in a `ChangeMap`. An intact one always replaces a corrupt one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Precedence {
+    Inserted,
+    /// The inserted copy comes from the disk, and the existing one may be its repair.
+    Existing,
+}
+
 impl Change {
+    /// Returns a copy of one write that says nothing about later ones.
+    pub fn new_version(blocks: Range<u64>, stamp: SequenceNumber, content: Content) -> Self {
+        Self { blocks, stamp, content, is_conditional: true, covered_through: stamp }
+    }
+
+    /// Returns a change that replaces no version, and makes writeback rewrite the pages of `blocks`.
+    pub fn new_page_rewrite(blocks: Range<u64>) -> Self {
+        Self::new_version(blocks, SequenceNumber(0), Content::Zeros)
+    }
+
     /// Whether the change replaces a block with `stamp`. A corrupt block never replaces another copy of
     /// the same write.
     pub fn replaces_stamp(&self, stamp: SequenceNumber) -> bool {
@@ -141,12 +159,22 @@ impl ChangeMap {
     /// Adds `change`, and adds the addresses of bypassed data that it displaces, or that is not new
     /// enough, to `freed`.
     pub fn insert_change(&mut self, change: Change, freed: &mut Vec<Range<Address>>) {
+        self.merge_change(change, Precedence::Inserted, &mut |displaced, _| displaced.discard(freed));
+    }
+
+    /// Adds `change`. Passes what it displaces, or what of it is not new enough, with the stamp that stays instead.
+    pub fn merge_change(
+        &mut self,
+        change: Change,
+        precedence: Precedence,
+        displace: &mut impl FnMut(Change, SequenceNumber),
+    ) {
         if change.blocks.is_empty() {
             return;
         }
         self.page_count += self.count_new_pages(&change);
         if !change.is_conditional {
-            return self.overwrite_blocks(change, freed);
+            return self.overwrite_blocks(change, displace);
         }
         let mut parts = Vec::new();
         let mut next_block = change.blocks.start;
@@ -155,26 +183,27 @@ impl ChangeMap {
                 parts.push(change.slice_blocks(next_block..existing.blocks.start));
             }
             let part = change.slice_blocks(existing.blocks.clone());
-            if change.replaces_stamp(existing.stamp) {
+            let has_precedence = precedence == Precedence::Inserted || !existing.replaces_stamp(change.stamp);
+            if change.replaces_stamp(existing.stamp) && has_precedence {
                 parts.push(Change {
                     is_conditional: existing.is_conditional,
                     covered_through: part.covered_through.max(existing.covered_through),
                     ..part
                 });
             } else {
-                part.discard(freed);
+                displace(part, existing.stamp);
             }
             next_block = existing.blocks.end;
         }
         if next_block < change.blocks.end {
             parts.push(change.slice_blocks(next_block..change.blocks.end));
         }
-        parts.into_iter().for_each(|part| self.overwrite_blocks(part, freed));
+        parts.into_iter().for_each(|part| self.overwrite_blocks(part, displace));
     }
 
-    fn overwrite_blocks(&mut self, change: Change, freed: &mut Vec<Range<Address>>) {
+    fn overwrite_blocks(&mut self, change: Change, displace: &mut impl FnMut(Change, SequenceNumber)) {
         while let Some(displaced) = self.take_first_change(change.blocks.clone()) {
-            displaced.discard(freed);
+            displace(displaced, change.stamp);
         }
         self.add_disjoint_change(change);
     }
@@ -205,8 +234,12 @@ impl ChangeMap {
         self.page_count = self.page_count.saturating_sub(1);
     }
 
+    pub fn into_changes(self) -> impl Iterator<Item = Change> {
+        self.changes.into_values()
+    }
+
     pub fn discard_all(&mut self, freed: &mut Vec<Range<Address>>) {
-        std::mem::take(self).changes.into_values().for_each(|change| change.discard(freed));
+        std::mem::take(self).into_changes().for_each(|change| change.discard(freed));
     }
 
     /// Inserts the parts of `later` that lie within `blocks`, without owning their addresses.

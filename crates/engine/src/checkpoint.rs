@@ -20,7 +20,7 @@ use crate::deferred_changes::write_data_copy;
 use crate::depth::{BASE_DEPTH, Depth, SATURATING_MULTIPLE};
 use crate::devices::LoadedPage;
 use crate::disk::HOST_IDLE_DURATION;
-use crate::format::messages::{CatalogChange, Span, Summary, TailEntry};
+use crate::format::messages::{self, CatalogChange, Span, Summary, TailEntry};
 use crate::format::{Address, EXTENT_BYTES};
 use crate::io::{Io, Lane, Purpose};
 use crate::leak_collector::LeakCollector;
@@ -38,6 +38,9 @@ const FINISH_FRACTION: f64 = 0.4;
 pub const MAX_FREED_RANGES: usize = 16_384;
 /// Bounds the catalog entries and the freed ranges that one call handles.
 const MAX_ITEMS_PER_CALL: usize = 128;
+
+/// While snapshots have work, a checkpoint follows the last one after this part of the usual interval.
+const SNAPSHOT_WORK_DIVISOR: u32 = 10;
 
 /// Writeback's queue grows by `BASE_DEPTH` for each such fraction of the checkpoint by which it lags.
 const LAG_STEP: f64 = 0.05;
@@ -74,6 +77,13 @@ struct Checkpoint {
     request_count: usize,
 }
 
+impl Checkpoint {
+    fn get_state_mut(&mut self, live_map: MapId) -> &mut messages::Replica {
+        let replica = self.replicas.iter_mut().find(|replica| replica.map == live_map);
+        &mut replica.expect("a frozen map has a state").state
+    }
+}
+
 pub struct Checkpointer {
     pub catalog: Catalog,
     pub leak_collector: LeakCollector,
@@ -87,6 +97,8 @@ pub struct Checkpointer {
     pinned: Vec<Range<Address>>,
     /// When entries that belong to no generation were first seen.
     entries_since: Option<Timestamp>,
+    /// When to look for replicas whose snapshots need a further checkpoint.
+    snapshot_work_time: Option<Timestamp>,
     /// The free blocks that the checkpoint waits for.
     pub required_block_count: u64,
     pub checkpoint_count: u64,
@@ -103,6 +115,7 @@ impl Checkpointer {
             released: Vec::new(),
             pinned: Vec::new(),
             entries_since: None,
+            snapshot_work_time: Some(Timestamp::ZERO),
             required_block_count: 0,
             checkpoint_count: 0,
         }
@@ -132,7 +145,7 @@ impl Checkpointer {
         let replicas = context.replicas.freeze_generation(&mut context.tree);
         self.entries_since = None;
         self.running = Some(Checkpoint {
-            phase: Phase::AwaitingLog(Writeback::new(context, replicas.iter().map(|replica| replica.map))),
+            phase: Phase::AwaitingLog(Writeback::new(context, &replicas)),
             replicas,
             log_position,
             durable_frame_end: log_position.number,
@@ -150,7 +163,7 @@ impl Checkpointer {
 
     pub fn get_next_deadline(&self, context: &Context) -> Option<Timestamp> {
         match &self.running {
-            None => self.get_start_deadline(context),
+            None => self.get_start_deadline(context).into_iter().chain(self.snapshot_work_time).min(),
             // Host I/O drives the pace. Once it has stopped, nothing is paced.
             Some(Checkpoint { phase: Phase::WritingBack(_), .. }) => {
                 Some(context.devices.io.now + HOST_IDLE_DURATION)
@@ -159,10 +172,17 @@ impl Checkpointer {
         }
     }
 
-    fn is_due(&mut self, context: &Context, pressure: Pressure) -> bool {
+    fn is_due(&mut self, context: &mut Context, pressure: Pressure) -> bool {
         let now = context.devices.io.now;
         if context.tree.has_entries() || self.leak_collector.needs_checkpoint(context) {
             self.entries_since.get_or_insert(now);
+        }
+        if self.snapshot_work_time.take_if(|time| *time <= now).is_some() {
+            let ids = context.replicas.list_replicas_with_snapshot_work(&context.tree);
+            ids.iter().for_each(|id| context.replicas.mark_changed(now, *id, 0));
+            if !ids.is_empty() {
+                return true;
+            }
         }
         let has_changes = context.replicas.generation.start_time.is_some();
         let max_bytes = context.config.get_max_generation_bytes();
@@ -219,6 +239,11 @@ impl Checkpointer {
                 context.log.shrink_unused_file(&mut context.devices.io);
                 context.has_more_work = true;
                 self.checkpoint_count += 1;
+                let has_snapshot_work =
+                    !context.replicas.list_replicas_with_snapshot_work(&context.tree).is_empty();
+                let time =
+                    context.devices.io.now + context.config.checkpoint_interval / SNAPSHOT_WORK_DIVISOR;
+                self.snapshot_work_time = has_snapshot_work.then(|| self.snapshot_work_time.unwrap_or(time));
                 return;
             }
             if !self.advance_phase(context, admission, &mut checkpoint) {
@@ -270,8 +295,13 @@ impl Checkpointer {
                 context.devices.start_writes(depth);
                 writeback.advance(context, target_progress, depth.request_count);
                 for (map, changes) in writeback.deferred_changes.drain(..) {
-                    let replica = checkpoint.replicas.iter_mut().find(|replica| replica.map == map);
-                    replica.expect("a frozen map has a state").state.deferred_changes.extend(changes);
+                    checkpoint.get_state_mut(map).deferred_changes.extend(changes);
+                }
+                for (map, blocks) in writeback.lost_snapshot_blocks.drain(..) {
+                    checkpoint.get_state_mut(map).lost_snapshot_blocks.push((&blocks).into());
+                    if let Some(id) = context.replicas.find_map_owner(map) {
+                        context.add_damaged_snapshot_blocks(id, blocks, true);
+                    }
                 }
                 let queued_count = context.devices.get_queued_write_count();
                 context.devices.start_writes(depth);
@@ -462,7 +492,7 @@ fn choose_pace(context: &Context, checkpoint: &Checkpoint, progress: f64) -> (f6
     (if checkpoint.is_urgent { 1.0 } else { time_fraction.max(fill_fraction) }, depth)
 }
 
-fn save_state(context: &mut Context, FrozenReplica { map, mut state, tail }: FrozenReplica) {
+fn save_state(context: &mut Context, FrozenReplica { map, mut state, tail, .. }: FrozenReplica) {
     state.tail = tail.into_iter().map(|(entry, source)| save_entry(context, map, &entry, source)).collect();
     context.tree.set_owner(map, Owner::Replica(Box::new(state)));
 }

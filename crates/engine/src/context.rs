@@ -1,8 +1,10 @@
 //! The state that the parts of a store share.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use voldrain_storage::StoreEvent;
+use voldrain_types::{ReplicaId, SequenceNumber};
 
 use crate::StoreConfig;
 use crate::containers::SpaceBalance;
@@ -40,6 +42,31 @@ pub struct Context {
 }
 
 impl Context {
+    /// Notes that an older version of `blocks` is lost if `is_lost`, and otherwise that it is corrupt or unreadable.
+    pub fn add_damaged_snapshot_blocks(&mut self, id: ReplicaId, blocks: Range<u64>, is_lost: bool) {
+        let Some(replica) = self.replicas.get_replica_mut(id) else { return };
+        let snapshots = &mut replica.snapshots;
+        let has_snapshots = !snapshots.get_retained().is_empty();
+        let damaged_blocks =
+            if is_lost { &mut snapshots.lost_blocks } else { &mut snapshots.unreadable_blocks };
+        if has_snapshots && damaged_blocks.gaps(&blocks).next().is_some() {
+            damaged_blocks.insert(blocks);
+            self.events.push_back(StoreEvent::SnapshotsDamaged { replica: id, volume: replica.state.volume });
+        }
+    }
+
+    /// Makes the next checkpoint replace the corrupt pages that the map of `snapshot` has for `blocks`.
+    pub fn request_snapshot_page_rewrite(
+        &mut self,
+        id: ReplicaId,
+        snapshot: SequenceNumber,
+        blocks: Range<u64>,
+    ) {
+        self.replicas
+            .update_replica(id, |replica, _| replica.snapshots.request_page_rewrite(snapshot, blocks));
+        self.replicas.mark_changed(self.devices.io.now, id, 0);
+    }
+
     /// Returns the size of the current generation, as a measure of the work of its checkpoint.
     pub fn get_generation_bytes(&self) -> u64 {
         self.log.get_generation_bytes() + self.replicas.generation.unlogged_bytes

@@ -1,4 +1,5 @@
-//! Changes that writeback cannot apply, because it can neither read nor replace their page.
+//! Changes that writeback cannot apply, because it can neither read nor replace their page, or because they move too
+//! many versions to snapshot maps for one checkpoint.
 //!
 //! They must leave the log, which all replicas share. So their data goes to new blocks, and the checkpoint lists them with
 //! the replica's state. In memory they rejoin the replica's changes, so its next checkpoint tries the page again.
@@ -28,8 +29,11 @@ pub fn defer_changes(context: &mut Context, map: MapId, blocks: &Range<u64>) -> 
         };
         source.list_changes(change, 0, &mut |change| changes.push(change));
     }
-    let messages = changes.iter().map(encode_change).collect();
-    context.replicas.insert_earlier_changes(map, changes);
+    let (live_map, snapshot) = context.tree.locate_map(map);
+    // In a snapshot map such a change only merges it or rewrites a page, which is requested again.
+    changes.retain(|change| snapshot.is_none() || change.stamp.0 > 0);
+    let messages = changes.iter().map(|change| encode_change(change, snapshot)).collect();
+    context.replicas.insert_earlier_changes(live_map, snapshot, changes);
     messages
 }
 
@@ -38,13 +42,13 @@ pub fn write_data_copy(context: &mut Context, map: MapId, data: &bytes::Bytes) -
     let blocks = (0..data.len()).step_by(BLOCK_SIZE).map(|offset| data.slice(offset..offset + BLOCK_SIZE));
     let mut runs = Vec::new();
     for address in context.devices.write_new_blocks(blocks.collect()) {
-        context.tree.get_map_mut(map).containers.insert(context.devices.containers.get_index(address));
+        context.tree.add_container(map, context.devices.containers.get_index(address));
         push_range(&mut runs, address..address + 1);
     }
     runs
 }
 
-fn encode_change(change: &Change) -> DeferredChange {
+fn encode_change(change: &Change, snapshot: Option<SequenceNumber>) -> DeferredChange {
     let (content, checksums) = match &change.content {
         Content::Zeros => (DeferredContent::Zeros(Empty {}), Default::default()),
         Content::Corrupt => (DeferredContent::Corrupt(Empty {}), Default::default()),
@@ -61,6 +65,7 @@ fn encode_change(change: &Change) -> DeferredChange {
         covered_through: change.covered_through.0,
         checksums,
         content: Some(content),
+        snapshot: snapshot.map(|sequence| sequence.0),
     }
 }
 

@@ -42,13 +42,15 @@ pub fn find_nonzero_blocks<'a>(
     nonzero_blocks.unwrap_or(blocks.start..blocks.start)
 }
 
-/// Whether a discard of `blocks` may free space of the replica `id`.
+/// Whether a discard of `blocks` may free space of the replica `id`. A snapshot may keep what it discards.
 pub fn may_free_space(context: &Context, id: ReplicaId, blocks: &Range<u64>) -> bool {
-    let Some(replica) = context.replicas.get_replica(id) else { return false };
+    let replica =
+        context.replicas.get_replica(id).filter(|replica| replica.snapshots.get_newest_snapshot().is_none());
+    let Some(replica) = replica else { return false };
     let map = &context.tree.maps[&replica.map];
     let mut changes =
         replica.changes.find_changes(blocks.clone()).chain(map.frozen_changes.find_changes(blocks.clone()));
     map.list_groups(blocks.start / GROUP_BLOCKS..blocks.end.div_ceil(GROUP_BLOCKS))
-        .any(|group| group.block_count > 0)
+        .any(|(_, group)| group.block_count > 0)
         || changes.any(|change| !matches!(change.content, Content::Zeros))
 }

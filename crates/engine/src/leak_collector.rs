@@ -4,6 +4,7 @@
 //! - The first checkpoint marks what no map refers to, and the allocator marks each later allocation.
 //! - A block leaves its group only to be freed or to enter a garbage map. So the walk finds it, or the last
 //!   checkpoint, which waits until no garbage is left, lists it.
+//! - The exception is a version that moves to a snapshot map, which writeback marks.
 //! - A page that is unreadable or corrupt, and a damaged container, end the attempt.
 
 use std::ops::Range;

@@ -14,6 +14,9 @@ use crate::format::pages::{PagePointer, REGION_ENTRY_BYTES, Region};
 use crate::format::{Address, GROUP_REGIONS};
 pub use crate::map_id::MapId;
 
+/// The most pending regions of a group in the map of a snapshot that is not the newest, which rarely changes.
+pub const MAX_OLD_PENDING_REGIONS: usize = 2;
+
 #[derive(Clone, Copy, Debug)]
 pub enum GroupBase {
     Zeros { stamp: SequenceNumber },
@@ -151,6 +154,8 @@ pub enum Owner {
     NewReplica,
     /// A replica, with its state at the latest checkpoint.
     Replica(Box<messages::Replica>),
+    /// A snapshot of the replica that has `live_map`. If the replica does not retain it, it is being merged.
+    Snapshot { live_map: MapId, sequence: SequenceNumber },
     /// Nobody: the blocks were deleted or discarded, and remain to be freed.
     Garbage,
 }
@@ -161,12 +166,18 @@ pub struct BlockMap {
     groups: BTreeMap<u64, Group>,
     /// The stamps of whole groups of zeros, apart from stamp 0. Disjoint from `groups`.
     zero_groups: RangeMap<u64, SequenceNumber>,
-    /// The containers that the map has ever used.
+    /// The containers that the map has ever used. A live map also lists those of its snapshot maps, which list none.
     pub containers: BTreeSet<u32>,
     /// The changes that the running checkpoint has yet to apply to this map.
     pub frozen_changes: ChangeMap,
     /// The replica's committed sequence number when changes were last frozen in this run.
     pub frozen_committed: SequenceNumber,
+    /// The replica's retained snapshots at that time. A later deletion is not durable with the checkpoint.
+    pub frozen_snapshots: Vec<SequenceNumber>,
+    /// The maps of the replica's snapshots. A snapshot has none until it keeps a version.
+    pub snapshot_maps: BTreeMap<SequenceNumber, MapId>,
+    /// Whether no group of this snapshot map has more than `MAX_OLD_PENDING_REGIONS`.
+    pub has_few_pending_regions: bool,
     block_count: u64,
     change_count: u64,
 }
@@ -196,7 +207,7 @@ impl BlockMap {
     pub fn get_checkpointed_sequence(&self) -> SequenceNumber {
         match &self.owner {
             Owner::Replica(replica) => SequenceNumber(replica.committed.sequence),
-            Owner::NewReplica | Owner::Garbage => SequenceNumber(0),
+            Owner::NewReplica | Owner::Snapshot { .. } | Owner::Garbage => SequenceNumber(0),
         }
     }
 
@@ -208,8 +219,12 @@ impl BlockMap {
         self.groups.range(first_index..).next().map(|(index, group)| (*index, group))
     }
 
-    pub fn list_groups(&self, indexes: Range<u64>) -> impl Iterator<Item = &Group> {
-        self.groups.range(indexes).map(|(_, group)| group)
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty() && self.zero_groups.is_empty()
+    }
+
+    pub fn list_groups(&self, indexes: Range<u64>) -> impl Iterator<Item = (u64, &Group)> {
+        self.groups.range(indexes).map(|(index, group)| (*index, group))
     }
 
     pub fn get_group_end(&self) -> u64 {
@@ -274,16 +289,21 @@ impl BlockMap {
         let replica = match &self.owner {
             Owner::NewReplica => return None,
             Owner::Replica(replica) => Some(replica.clone()),
+            Owner::Snapshot { live_map, sequence } => {
+                let put = messages::PutSnapshotMap { live_map: live_map.0, sequence: sequence.0 };
+                return Some(CatalogChange::PutSnapshotMap(put));
+            }
             Owner::Garbage => None,
         };
-        let has_deferred_changes =
-            replica.as_ref().is_some_and(|replica| !replica.deferred_changes.is_empty());
-        let put = messages::PutMap { replica, containers: self.containers.iter().copied().collect() };
-        Some(if has_deferred_changes {
-            CatalogChange::PutDeferredMap(put)
-        } else {
-            CatalogChange::PutMap(put)
-        })
+        let build_change = match &replica {
+            Some(replica) if !replica.snapshots.is_empty() => CatalogChange::PutMapWithSnapshots,
+            Some(replica) if !replica.deferred_changes.is_empty() => CatalogChange::PutDeferredMap,
+            _ => CatalogChange::PutMap,
+        };
+        Some(build_change(messages::PutMap {
+            replica,
+            containers: self.containers.iter().copied().collect(),
+        }))
     }
 
     /// Returns the first catalog entry for the groups from `index` on, and the index after it.

@@ -21,7 +21,7 @@ use crate::devices::Devices;
 use crate::format::frame::{FrameKind, FrameReader};
 use crate::format::messages::{self, Summary};
 use crate::format::pages::ADDRESS_LIMIT;
-use crate::format::{BLOCK_BYTES, EXTENT_BYTES, FORMAT_VERSION, get_length};
+use crate::format::{Address, BLOCK_BYTES, EXTENT_BYTES, FORMAT_VERSION, get_length};
 use crate::io::{Io, clone_write, is_disk_full};
 use crate::log::{self, Log};
 use crate::map::{MapId, Owner};
@@ -429,6 +429,7 @@ fn load_replica(
     devices: &Devices,
     map: MapId,
     stored: &messages::Replica,
+    freed: &mut Vec<Range<Address>>,
     read_error: &mut Option<io::Error>,
 ) -> Result<Replica, StoreError> {
     let new_unknown_kind_error = || {
@@ -458,19 +459,24 @@ fn load_replica(
     replica
         .lost_blocks
         .extend(stored.lost_blocks.iter().map(Range::from).filter(|blocks| !blocks.is_empty()));
-    for change in &stored.deferred_changes {
-        replica
-            .changes
-            .insert_change(decode_change(change).ok_or_else(new_unknown_kind_error)?, &mut Vec::new());
+    let lost_snapshot_blocks = Vec::from_iter(stored.lost_snapshot_blocks.iter().map(Range::from));
+    replica.snapshots.update_lost_blocks(&lost_snapshot_blocks, &(0..0));
+    for stored_change in &stored.deferred_changes {
+        let change = decode_change(stored_change).ok_or_else(new_unknown_kind_error)?;
+        replica.insert_earlier_changes(stored_change.snapshot.map(SequenceNumber), [change], freed);
     }
     Ok(replica)
 }
 
 fn load_replicas(context: &mut Context, read_error: &mut Option<io::Error>) -> Result<(), StoreError> {
+    let mut freed = Vec::new();
     for (id, map) in &context.tree.maps {
         if let Owner::Replica(stored) = &map.owner {
-            let replica = load_replica(&context.devices, *id, stored, read_error)?;
+            let replica = load_replica(&context.devices, *id, stored, &mut freed, read_error)?;
             context.replicas.insert_replica(ReplicaId(stored.id), replica);
+            context.replicas.update_replica(ReplicaId(stored.id), |_, generation_freed| {
+                generation_freed.append(&mut freed)
+            });
         }
     }
     Ok(())

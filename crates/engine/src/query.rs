@@ -12,7 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_disk_io::Output;
-use voldrain_storage::{Extent, ExtentContent, ScanMode, ScanResult, StoreEvent, Urgency, WeakBlock};
+use voldrain_storage::{
+    Extent, ExtentContent, OlderVersions, ScanMode, ScanResult, StoreEvent, Urgency, WeakBlock,
+};
 use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber, Timestamp};
 
 use crate::admission::Admission;
@@ -23,6 +25,7 @@ use crate::format::checksum::{compute_data_checksum, match_data_checksum};
 use crate::format::{Address, get_length};
 use crate::io::{Io, Lane, Purpose};
 use crate::map::MapId;
+use crate::older_view::{OlderView, Versions};
 use crate::read_retry::IMMEDIATE_READ_ATTEMPTS;
 use crate::view::{Lookup, Piece, Source, View};
 
@@ -31,6 +34,7 @@ const MAX_SCAN_CHANGES: usize = 512;
 const MAX_SCAN_LOOKUPS: usize = 16_384;
 const MAX_SCAN_PIECES: usize = 4096;
 const MAX_SCAN_LEAVES: usize = 128;
+const MAX_SCAN_OLDER_LEAVES: usize = 512;
 /// A scan loads at most this many pages at once, this many times.
 const MAX_SCAN_PAGE_LOADS: usize = 32;
 const MAX_SCAN_ROUNDS: u32 = 6;
@@ -60,8 +64,20 @@ impl QueryKind {
 /// The versions of a prefix of a query's blocks.
 #[derive(Default)]
 struct Selection {
+    /// The last `older_piece_count` are older versions. They are sorted by their stamps, and the others by their blocks.
     pieces: Vec<Piece>,
+    older_piece_count: usize,
     next_block: u64,
+    /// As in `OlderView`.
+    lost_snapshot_blocks: Vec<Range<u64>>,
+    unreadable_snapshot_pages: Vec<(SequenceNumber, Range<u64>)>,
+}
+
+impl Selection {
+    /// Returns the latest versions or those of the scanned snapshot, and the older versions.
+    fn split_pieces(&self) -> (&[Piece], &[Piece]) {
+        self.pieces.split_at(self.pieces.len() - self.older_piece_count)
+    }
 }
 
 enum Stage {
@@ -118,69 +134,112 @@ fn select_for_read(mut view: View) -> Result<Selection, MissingPages> {
         }
         block = end;
     }
-    if missing.keys.is_empty() { Ok(Selection { pieces, next_block: block }) } else { Err(missing) }
+    if missing.keys.is_empty() {
+        Ok(Selection { pieces, next_block: block, ..Selection::default() })
+    } else {
+        Err(missing)
+    }
 }
 
 /// Unless `can_load_more`, the selection ends at the first missing page if it is not empty then.
 fn select_for_scan(
     mut view: View,
+    mut older_view: Option<OlderView>,
     mode: ScanMode,
     max_bytes: usize,
     can_load_more: bool,
 ) -> Result<Selection, MissingPages> {
     let (after, through) = match mode {
         ScanMode::Changes { after, through } => (Some(after), through),
+        ScanMode::Snapshot { sequence, after } => (Some(after), sequence),
         ScanMode::Contents => (None, SequenceNumber(u64::MAX)),
         ScanMode::Checksums | ScanMode::Hashes => (Some(SequenceNumber(0)), SequenceNumber(u64::MAX)),
     };
-    let (mut pieces, mut missing) = (Vec::new(), MissingPages::default());
-    let mut remaining_length = (max_bytes / BLOCK_SIZE).max(1) * BLOCK_SIZE;
+    if older_view.as_ref().is_some_and(OlderView::lacks_snapshot) {
+        let pieces = vec![Piece::new_lost(view.blocks.clone())];
+        return Ok(Selection { pieces, next_block: view.blocks.end, ..Selection::default() });
+    }
+    let is_selected =
+        |piece: &Piece| (Some(piece.stamp) > after && piece.stamp <= through) || piece.is_lost();
+    let (mut pieces, mut older_pieces, mut missing) = (Vec::new(), Vec::new(), MissingPages::default());
+    let max_block_count = (max_bytes / BLOCK_SIZE).max(1) as u64;
+    let mut remaining_block_count = max_block_count;
     let mut block = view.blocks.start;
     for _ in 0..MAX_SCAN_LOOKUPS {
         if block == view.blocks.end
-            || pieces.len() == MAX_SCAN_PIECES
+            || pieces.len() + older_pieces.len() >= MAX_SCAN_PIECES
             || view.leaf_count > MAX_SCAN_LEAVES
-            || missing.keys.len() == MAX_SCAN_PAGE_LOADS
+            || older_view.as_ref().is_some_and(|older_view| older_view.count_leaves() > MAX_SCAN_OLDER_LEAVES)
+            || missing.keys.len() >= MAX_SCAN_PAGE_LOADS
         {
             break;
         }
+        let is_last_page = remaining_block_count == 0
+            || (!can_load_more && missing.keys.is_empty() && block > view.blocks.start);
         let (lookup, mut end) = view.find_blocks(block, after);
         match lookup {
-            Lookup::Found(stamp, mut source)
-                if (Some(stamp) > after && stamp <= through)
-                    || (stamp.0 == 0 && matches!(source, Source::Corrupt)) =>
-            {
-                match &mut source {
-                    Source::Memory(_) | Source::Stored { .. } if remaining_length == 0 => break,
-                    Source::Memory(data) if data.len() > remaining_length => {
-                        data.truncate(remaining_length);
-                        end = block + (remaining_length / BLOCK_SIZE) as u64;
-                    }
-                    _ => {}
+            Lookup::Found(stamp, source) => {
+                let latest = Piece { blocks: block..end, stamp, source };
+                let mut versions = match &mut older_view {
+                    Some(older_view) => older_view.find_versions(latest),
+                    None => Versions::from(latest),
+                };
+                if is_last_page && !versions.missing_keys.is_empty() {
+                    break;
                 }
-                let piece = Piece { blocks: block..end, stamp, source };
-                remaining_length -= piece.get_data_length();
-                pieces.push(piece);
+                missing.keys.append(&mut versions.missing_keys);
+                versions.piece.take_if(|piece| !is_selected(piece));
+                versions.older_pieces.retain(is_selected);
+                let all_pieces = versions.piece.iter().chain(&versions.older_pieces);
+                let data_version_count =
+                    all_pieces.filter(|piece| piece.get_data_length() > 0).count() as u64;
+                end = versions.end;
+                if let Some(block_count) = remaining_block_count.checked_div(data_version_count) {
+                    if block_count == 0 && remaining_block_count < max_block_count {
+                        break;
+                    }
+                    end = end.min(block.saturating_add(block_count.max(1)));
+                    remaining_block_count =
+                        remaining_block_count.saturating_sub((end - block) * data_version_count);
+                    versions
+                        .piece
+                        .iter_mut()
+                        .chain(&mut versions.older_pieces)
+                        .for_each(|piece| piece.narrow_blocks(block..end));
+                }
+                pieces.extend(versions.piece);
+                older_pieces.append(&mut versions.older_pieces);
             }
-            Lookup::Found(..) | Lookup::Skipped => {}
-            Lookup::Missing(..)
-                if remaining_length == 0
-                    || (!can_load_more && missing.keys.is_empty() && block > view.blocks.start) =>
-            {
-                break;
-            }
+            Lookup::Skipped => {}
+            Lookup::Missing(..) if is_last_page => break,
             Lookup::Missing(key, leaf) => {
                 missing.keys.push(key);
                 // A scan for recent changes usually selects few blocks of a leaf.
                 let is_full_scan = after.is_none_or(|after| after.0 == 0);
                 let expected_count =
                     leaf.filter(|_| is_full_scan).map_or(1, |leaf| leaf.stored_block_count.into());
-                remaining_length = remaining_length.saturating_sub(expected_count * BLOCK_SIZE);
+                remaining_block_count = remaining_block_count.saturating_sub(expected_count);
             }
         }
         block = end;
     }
-    if missing.keys.is_empty() { Ok(Selection { pieces, next_block: block }) } else { Err(missing) }
+    if !missing.keys.is_empty() {
+        return Err(missing);
+    }
+    let mut selection = Selection {
+        pieces,
+        older_piece_count: older_pieces.len(),
+        next_block: block,
+        ..Selection::default()
+    };
+    older_pieces.sort_by_key(|piece| piece.stamp);
+    selection.pieces.append(&mut older_pieces);
+    if let Some(OlderView { lost_blocks, unreadable_pages, .. }) = older_view {
+        let lost_blocks = lost_blocks.into_iter().filter(|lost| lost.start < block);
+        selection.lost_snapshot_blocks = lost_blocks.map(|lost| lost.start..lost.end.min(block)).collect();
+        selection.unreadable_snapshot_pages = unreadable_pages;
+    }
+    Ok(selection)
 }
 
 fn find_fetched_block(fetched: &BTreeMap<Address, Bytes>, address: Address) -> Option<&[u8]> {
@@ -216,7 +275,9 @@ impl Query {
         match self.kind {
             QueryKind::Read => select_for_read(view),
             QueryKind::Scan { mode, max_bytes, .. } => {
-                select_for_scan(view, mode, max_bytes, self.round_count < MAX_SCAN_ROUNDS)
+                let older_view =
+                    OlderView::new(context, admission, &self.pins, self.replica, view.blocks.clone(), mode);
+                select_for_scan(view, older_view, mode, max_bytes, self.round_count < MAX_SCAN_ROUNDS)
             }
         }
     }
@@ -337,13 +398,32 @@ impl Query {
         }
     }
 
+    fn record_damage(&self, context: &mut Context, selection: &Selection) {
+        let (pieces, older_pieces) = match self.kind {
+            QueryKind::Scan { mode: ScanMode::Snapshot { .. }, .. } => (&[][..], &selection.pieces[..]),
+            _ => selection.split_pieces(),
+        };
+        self.record_lost_blocks(context, pieces);
+        for piece in
+            older_pieces.iter().filter(|piece| matches!(piece.source, Source::Corrupt) && !piece.is_lost())
+        {
+            context.add_damaged_snapshot_blocks(self.replica, piece.blocks.clone(), false);
+        }
+        for (snapshot, blocks) in &selection.unreadable_snapshot_pages {
+            context.add_damaged_snapshot_blocks(self.replica, blocks.clone(), false);
+            if !self.pins.has_read_error {
+                context.request_snapshot_page_rewrite(self.replica, *snapshot, blocks.clone());
+            }
+        }
+    }
+
     /// Returns the result, or starts the requests that the query then waits for.
     fn advance(&mut self, context: &mut Context, admission: &Admission, id: u64) -> Option<StoreEvent> {
         let map_change_count = context.tree.maps[&self.map].get_change_count();
         while self.read_count == 0 && !self.pins.is_loading() {
             match std::mem::replace(&mut self.stage, Stage::LoadingPages { map_change_count }) {
                 Stage::ReadingData(selection) if self.check_data(context, &selection.pieces) => {
-                    self.record_lost_blocks(context, &selection.pieces);
+                    self.record_damage(context, &selection);
                     return Some(self.build_event(selection));
                 }
                 Stage::LoadingPages { map_change_count: count } if count == map_change_count => {}
@@ -406,7 +486,8 @@ impl Query {
         joined.into()
     }
 
-    fn build_event(&self, Selection { pieces, next_block }: Selection) -> StoreEvent {
+    fn build_event(&self, selection: Selection) -> StoreEvent {
+        let ((pieces, older_pieces), next_block) = (selection.split_pieces(), selection.next_block);
         let is_corrupt = |piece: &Piece| matches!(piece.source, Source::Corrupt);
         let QueryKind::Scan { mode, .. } = self.kind else {
             let corrupt_blocks: Vec<u64> = pieces
@@ -415,7 +496,7 @@ impl Query {
                 .flat_map(|piece| piece.blocks.clone())
                 .collect();
             let result =
-                if corrupt_blocks.is_empty() { Ok(self.join_data(&pieces)) } else { Err(corrupt_blocks) };
+                if corrupt_blocks.is_empty() { Ok(self.join_data(pieces)) } else { Err(corrupt_blocks) };
             let mut weak_blocks = self.weak_blocks.clone();
             weak_blocks.sort_unstable_by_key(|weak| weak.block);
             return StoreEvent::ReadFinished { tag: self.tag, result, weak_blocks };
@@ -436,7 +517,7 @@ impl Query {
                 (_, ScanMode::Hashes) => ExtentContent::Checksums(
                     self.join_data(run).chunks(BLOCK_SIZE).map(compute_data_checksum).collect(),
                 ),
-                (_, ScanMode::Changes { .. } | ScanMode::Contents) => {
+                (_, ScanMode::Changes { .. } | ScanMode::Contents | ScanMode::Snapshot { .. }) => {
                     ExtentContent::Data(self.join_data(run))
                 }
             };
@@ -447,10 +528,16 @@ impl Query {
             }
         };
         let extents = pieces.chunk_by(is_continuation).map(build_extent).collect();
+        let mut older_versions = OlderVersions::default();
+        if !matches!(mode, ScanMode::Snapshot { .. }) {
+            older_versions.extents = older_pieces.chunk_by(is_continuation).map(build_extent).collect();
+            older_versions.extents.sort_by_key(|extent| extent.blocks.start);
+            older_versions.lost_blocks = selection.lost_snapshot_blocks.clone();
+        }
         let has_read_error = self.pins.has_read_error
             || self.read_error_counts.values().any(|count| *count >= IMMEDIATE_READ_ATTEMPTS);
         let has_weak_checksums = Some(!self.weak_blocks.is_empty());
-        let result = ScanResult { extents, next_block, has_read_error, has_weak_checksums };
+        let result = ScanResult { extents, older_versions, next_block, has_read_error, has_weak_checksums };
         StoreEvent::ScanFinished { tag: self.tag, result }
     }
 }

@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use uuid::Uuid;
 use voldrain_disk_io::BufferPool;
 use voldrain_storage::{
-    CopySource, Entry, Extent, ExtentContent, Gap, Lineage, Operation, Record, ReplicaState, SalvageBounds,
+    CopySource, Entry, Extent, ExtentContent, Gap, Lineage, OlderVersions, Operation, Record, ReplicaState,
+    SalvageBounds,
 };
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Snapshot, VolumeId};
 
 use crate::changes::{Change, Content, get_checksum};
 use crate::format::checksum::{compute_data_checksum, has_data_checksum};
@@ -108,7 +110,7 @@ impl DataSource {
             covered_through: MAX_STAMP,
         };
         match entry.operation {
-            Operation::StartEpoch => {}
+            Operation::StartEpoch | Operation::CreateSnapshot(_) | Operation::DeleteSnapshot(_) => {}
             Operation::Zero { .. } => add_change(change),
             Operation::Write { data, .. } => {
                 self.list_changes(Change { content: Content::Logged(data), ..change }, 0, add_change)
@@ -116,12 +118,15 @@ impl DataSource {
         }
     }
 
-    pub fn list_install_changes(
-        &self,
-        extents: &[Extent],
-        source: Option<&CopySource>,
-        add_change: &mut impl FnMut(Change),
-    ) {
+    /// Passes the changes for the extents of `record`, if it has any.
+    pub fn list_install_changes(&self, record: &Record, add_change: &mut impl FnMut(Change)) {
+        let (extents, covered_through) = match record {
+            Record::Install { extents, source, .. } => {
+                (extents, source.as_ref().map_or(MAX_STAMP, |source| source.covered_through))
+            }
+            Record::InstallOlderVersions { versions, .. } => (&versions.extents, SequenceNumber(0)),
+            _ => return,
+        };
         let mut data_offset = 0;
         for extent in extents {
             let build_change = |content| Change {
@@ -129,7 +134,7 @@ impl DataSource {
                 stamp: extent.stamp,
                 content,
                 is_conditional: true,
-                covered_through: source.map_or(MAX_STAMP, |source| source.covered_through.max(extent.stamp)),
+                covered_through: covered_through.max(extent.stamp),
             };
             match &extent.content {
                 ExtentContent::Data(data) => {
@@ -147,7 +152,7 @@ impl DataSource {
 pub fn get_entry_data(entry: &Entry) -> Option<&Bytes> {
     match &entry.operation {
         Operation::Write { data, .. } => Some(data),
-        Operation::StartEpoch | Operation::Zero { .. } => None,
+        _ => None,
     }
 }
 
@@ -170,7 +175,8 @@ pub fn align_record_data(record: &mut Record, pool: &BufferPool) {
         Record::Append { entry: Entry { operation: Operation::Write { data, .. }, .. }, .. } => {
             align_data(data)
         }
-        Record::Install { extents, .. } => {
+        Record::Install { extents, .. }
+        | Record::InstallOlderVersions { versions: OlderVersions { extents, .. }, .. } => {
             for extent in extents {
                 if let ExtentContent::Data(data) = &mut extent.content {
                     align_data(data);
@@ -217,22 +223,37 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
                 Operation::Zero { first_block, block_count } => {
                     check_blocks(*first_block, *block_count, None)
                 }
-                Operation::StartEpoch => Ok(()),
+                Operation::CreateSnapshot(snapshot) if snapshot.sequence != sequence => {
+                    Err(format!("entry {sequence} creates the snapshot {}", snapshot.sequence))
+                }
+                Operation::StartEpoch | Operation::CreateSnapshot(_) | Operation::DeleteSnapshot(_) => Ok(()),
             }
         }
-        Record::Install { extents, .. } => extents.iter().try_for_each(|extent| {
-            check_stamp(extent.stamp)?;
-            let Range { start, end } = extent.blocks;
-            let block_count =
-                end.checked_sub(start).ok_or_else(|| format!("blocks {start}..{end} are reversed"))?;
-            match &extent.content {
-                ExtentContent::Data(data) => check_blocks(start, block_count, Some(data)),
-                ExtentContent::Corrupt if block_count > GROUP_BLOCKS => {
-                    Err(format!("a corrupt extent has {block_count} blocks, but the limit is {GROUP_BLOCKS}"))
-                }
-                ExtentContent::Corrupt | ExtentContent::Zeros | ExtentContent::Checksums(_) => Ok(()),
+        Record::Skip { to, snapshots, .. } => {
+            let sequences = Vec::from_iter(snapshots.iter().map(|snapshot| snapshot.sequence));
+            match sequences.is_sorted_by(|first, second| first < second)
+                && sequences.last() <= Some(&to.sequence)
+            {
+                true => Ok(()),
+                false => Err(format!("the snapshots {sequences:?} do not ascend to at most {}", to.sequence)),
             }
-        }),
+        }
+        Record::Install { extents, .. }
+        | Record::InstallOlderVersions { versions: OlderVersions { extents, .. }, .. } => {
+            extents.iter().try_for_each(|extent| {
+                check_stamp(extent.stamp)?;
+                let Range { start, end } = extent.blocks;
+                let block_count =
+                    end.checked_sub(start).ok_or_else(|| format!("blocks {start}..{end} are reversed"))?;
+                match &extent.content {
+                    ExtentContent::Data(data) => check_blocks(start, block_count, Some(data)),
+                    ExtentContent::Corrupt if block_count > GROUP_BLOCKS => Err(format!(
+                        "a corrupt extent has {block_count} blocks, but the limit is {GROUP_BLOCKS}"
+                    )),
+                    ExtentContent::Corrupt | ExtentContent::Zeros | ExtentContent::Checksums(_) => Ok(()),
+                }
+            })
+        }
         _ => Ok(()),
     }
 }
@@ -242,7 +263,10 @@ impl Action {
     pub fn get_contents(&self) -> (Option<&Entry>, &[Extent]) {
         match self {
             Self::Apply(Record::Append { entry, .. }) => (Some(entry), &[]),
-            Self::Apply(Record::Install { extents, .. }) => (None, extents),
+            Self::Apply(
+                Record::Install { extents, .. }
+                | Record::InstallOlderVersions { versions: OlderVersions { extents, .. }, .. },
+            ) => (None, extents),
             _ => (None, &[]),
         }
     }
@@ -290,11 +314,23 @@ impl Action {
             }
             Self::Apply(Record::Commit(sequence)) => Stored::Commit(sequence.0),
             Self::Apply(Record::Truncate(sequence)) => Stored::Truncate(sequence.0),
-            Self::Apply(Record::Skip { to, delta_start, lineage }) => Stored::Skip(messages::Skip {
-                to: encode_position(*to),
-                delta_start: delta_start.map(encode_position),
-                epoch_ends: encode_positions(&lineage.epoch_ends),
-            }),
+            Self::Apply(Record::Skip { to, delta_start, lineage, snapshots }) => {
+                let skip = messages::Skip {
+                    to: encode_position(*to),
+                    delta_start: delta_start.map(encode_position),
+                    epoch_ends: encode_positions(&lineage.epoch_ends),
+                    snapshots: snapshots.iter().map(encode_snapshot).collect(),
+                };
+                if snapshots.is_empty() { Stored::Skip(skip) } else { Stored::SkipWithSnapshots(skip) }
+            }
+            Self::Apply(Record::InstallOlderVersions { versions, repaired_blocks }) => {
+                Stored::InstallOlderVersions(messages::InstallOlderVersions {
+                    extents: versions.extents.iter().filter_map(encode_extent).collect(),
+                    lost_blocks: versions.lost_blocks.iter().map(Span::from).collect(),
+                    repaired_blocks: repaired_blocks.into(),
+                })
+            }
+            Self::Apply(Record::ReleaseSnapshot(sequence)) => Stored::ReleaseSnapshot(sequence.0),
             Self::Apply(Record::Install { extents, progress, source }) => {
                 Stored::Install(messages::Install {
                     extents: extents.iter().filter_map(encode_extent).collect(),
@@ -315,7 +351,7 @@ impl Action {
     }
 
     /// Returns `None` if `action` has a kind that this build does not know, or does not match `data`.
-    pub fn decode_action(action: messages::Action, mut data: Bytes) -> Option<Self> {
+    pub fn decode_action(action: messages::Action, data: Bytes) -> Option<Self> {
         use messages::Action as Stored;
         let record = match action {
             Stored::Create(volume) => return Some(Self::Create(VolumeId(volume))),
@@ -330,17 +366,22 @@ impl Action {
             },
             Stored::Commit(sequence) => Record::Commit(SequenceNumber(sequence)),
             Stored::Truncate(sequence) => Record::Truncate(SequenceNumber(sequence)),
-            Stored::Skip(skip) => Record::Skip {
+            Stored::Skip(skip) | Stored::SkipWithSnapshots(skip) => Record::Skip {
                 to: decode_position(skip.to),
                 delta_start: skip.delta_start.map(decode_position),
                 lineage: Lineage { epoch_ends: decode_positions(&skip.epoch_ends) },
+                snapshots: skip.snapshots.iter().map(decode_snapshot).collect(),
             },
+            Stored::InstallOlderVersions(install) => Record::InstallOlderVersions {
+                versions: OlderVersions {
+                    extents: decode_extents(&install.extents, data)?,
+                    lost_blocks: install.lost_blocks.iter().map(Range::from).collect(),
+                },
+                repaired_blocks: (&install.repaired_blocks).into(),
+            },
+            Stored::ReleaseSnapshot(sequence) => Record::ReleaseSnapshot(SequenceNumber(sequence)),
             Stored::Install(install) => Record::Install {
-                extents: install
-                    .extents
-                    .iter()
-                    .map(|extent| decode_extent(extent, &mut data))
-                    .collect::<Option<_>>()?,
+                extents: decode_extents(&install.extents, data)?,
                 progress: install.progress.as_ref().map(decode_gap),
                 source: Some(CopySource {
                     covered_through: SequenceNumber(install.covered_through),
@@ -379,9 +420,35 @@ fn decode_gap(gap: &messages::Gap) -> Gap {
     Gap { blocks: (&gap.blocks).into(), after: SequenceNumber(gap.after) }
 }
 
+fn encode_snapshot(snapshot: &Snapshot) -> messages::Snapshot {
+    let (uuid_high_bits, uuid_low_bits) = snapshot.uuid.as_u64_pair();
+    messages::Snapshot {
+        sequence: snapshot.sequence.0,
+        uuid_high_bits,
+        uuid_low_bits,
+        name: snapshot.name.clone(),
+        created_at_ms: snapshot.created_at_ms,
+        size_bytes: snapshot.size_bytes,
+    }
+}
+
+fn decode_snapshot(snapshot: &messages::Snapshot) -> Snapshot {
+    Snapshot {
+        sequence: SequenceNumber(snapshot.sequence),
+        uuid: Uuid::from_u64_pair(snapshot.uuid_high_bits, snapshot.uuid_low_bits),
+        name: snapshot.name.clone(),
+        created_at_ms: snapshot.created_at_ms,
+        size_bytes: snapshot.size_bytes,
+    }
+}
+
 pub fn encode_entry(entry: &Entry) -> messages::Entry {
     let blocks = Span::from(&entry.operation.get_blocks());
-    let operation = match entry.operation {
+    let operation = match &entry.operation {
+        Operation::CreateSnapshot(snapshot) => {
+            messages::Operation::CreateSnapshot(Box::new(encode_snapshot(snapshot)))
+        }
+        Operation::DeleteSnapshot(sequence) => messages::Operation::DeleteSnapshot(sequence.0),
         Operation::StartEpoch => messages::Operation::StartEpoch(Empty {}),
         Operation::Write { .. } => messages::Operation::Write(blocks),
         Operation::Zero { .. } => messages::Operation::Zero(blocks),
@@ -390,7 +457,11 @@ pub fn encode_entry(entry: &Entry) -> messages::Entry {
 }
 
 pub fn decode_entry(entry: &messages::Entry, data: Bytes) -> Option<Entry> {
-    let operation = match entry.operation? {
+    let operation = match entry.operation.as_ref()? {
+        messages::Operation::CreateSnapshot(snapshot) => {
+            Operation::CreateSnapshot(Box::new(decode_snapshot(snapshot)))
+        }
+        messages::Operation::DeleteSnapshot(sequence) => Operation::DeleteSnapshot(SequenceNumber(*sequence)),
         messages::Operation::StartEpoch(_) => Operation::StartEpoch,
         messages::Operation::Write(blocks) => Operation::Write { first_block: blocks.start, data },
         messages::Operation::Zero(blocks) => {
@@ -408,6 +479,10 @@ fn encode_extent(extent: &Extent) -> Option<messages::Extent> {
         ExtentContent::Checksums(_) => return None,
     };
     Some(messages::Extent { stamp: extent.stamp.0, blocks: Some(build_blocks((&extent.blocks).into())) })
+}
+
+fn decode_extents(extents: &[messages::Extent], mut data: Bytes) -> Option<Vec<Extent>> {
+    extents.iter().map(|extent| decode_extent(extent, &mut data)).collect()
 }
 
 fn decode_extent(extent: &messages::Extent, data: &mut Bytes) -> Option<Extent> {
@@ -439,6 +514,8 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         comparison_epoch,
         salvage_bounds,
         first_damaged_entry: _,
+        snapshots,
+        released_snapshots,
     } = state;
     messages::Replica {
         id: id.0,
@@ -461,6 +538,9 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
             max_stamp: bounds.max_stamp.0,
         }),
         epoch_ends: encode_positions(&lineage.epoch_ends),
+        snapshots: snapshots.iter().map(encode_snapshot).collect(),
+        released_snapshots: released_snapshots.iter().map(|sequence| sequence.0).collect(),
+        lost_snapshot_blocks: Vec::new(),
     }
 }
 
@@ -480,6 +560,8 @@ pub fn decode_state(replica: &messages::Replica) -> ReplicaState {
         backfilled_block_count: replica.backfilled_block_count,
         comparison_epoch: replica.comparison_epoch.map(Epoch),
         first_damaged_entry: None,
+        snapshots: replica.snapshots.iter().map(decode_snapshot).collect(),
+        released_snapshots: replica.released_snapshots.iter().copied().map(SequenceNumber).collect(),
         salvage_bounds: replica.salvage_bounds.map(|bounds| SalvageBounds {
             covered_through: SequenceNumber(bounds.covered_through),
             max_stamp: SequenceNumber(bounds.max_stamp),

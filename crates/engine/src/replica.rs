@@ -13,6 +13,7 @@ use crate::containers::Containers;
 use crate::format::{Address, count_regions, get_length, messages, push_range};
 use crate::map::{MapId, Owner};
 use crate::record::{Action, DataSource, encode_state};
+use crate::snapshot_changes::SnapshotChanges;
 use crate::tree::Tree;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +37,9 @@ pub struct Replica {
     /// The sources of the tail's entries, apart from those that are intact in the log.
     pub tail_sources: BTreeMap<SequenceNumber, DataSource>,
     tail_reserved_block_count: u64,
-    /// The changes of the current generation.
+    /// The changes of the current generation to the live map.
     pub changes: ChangeMap,
+    pub snapshots: SnapshotChanges,
     /// The replica's share of the current generation, if it has a record there.
     pub generation_bytes: Option<u64>,
 }
@@ -47,7 +49,10 @@ pub struct Replica {
 pub fn count_reserved_blocks(entry: &Entry, is_bypassed: bool) -> u64 {
     let blocks = entry.operation.get_blocks();
     match entry.operation {
-        Operation::StartEpoch | Operation::Zero { block_count: 0, .. } => 0,
+        Operation::StartEpoch
+        | Operation::CreateSnapshot(_)
+        | Operation::DeleteSnapshot(_)
+        | Operation::Zero { block_count: 0, .. } => 0,
         Operation::Zero { .. } => 4,
         Operation::Write { .. } => {
             count_regions(&blocks) + 2 + if is_bypassed { 0 } else { 2 * get_length(&blocks) }
@@ -72,9 +77,12 @@ impl Replica {
             tail_sources,
             tail_reserved_block_count: 0,
             changes: ChangeMap::default(),
+            snapshots: SnapshotChanges::default(),
             generation_bytes: None,
         };
         replica.recount_tail_reservation();
+        replica.snapshots.handle_state(&replica.state, &mut Vec::new());
+        replica.snapshots.take_changes(&replica.state);
         replica
     }
 
@@ -87,7 +95,38 @@ impl Replica {
     }
 
     fn get_reserved_block_count(&self) -> u64 {
-        self.tail_reserved_block_count + self.changes.get_reserved_block_count()
+        self.tail_reserved_block_count
+            + self.changes.get_reserved_block_count()
+            + self.snapshots.get_reserved_block_count()
+    }
+
+    /// Adds `changes` before the current ones of the map of `snapshot`, or of the live map.
+    pub fn insert_earlier_changes(
+        &mut self,
+        snapshot: Option<SequenceNumber>,
+        changes: impl IntoIterator<Item = Change>,
+        freed: &mut Vec<Range<Address>>,
+    ) {
+        if let Some(snapshot) = snapshot {
+            return self.snapshots.insert_earlier_changes(snapshot, changes, freed);
+        }
+        for change in changes {
+            let later_changes =
+                Vec::from_iter(std::iter::from_fn(|| self.changes.take_first_change(change.blocks.clone())));
+            for change in [change].into_iter().chain(later_changes) {
+                self.snapshots.insert_live_change(&mut self.changes, change, freed);
+            }
+        }
+    }
+
+    /// Whether checkpoints have work for the replica's snapshots although it gets no record: a deleted snapshot's map, or
+    /// deferred changes.
+    fn has_snapshot_work(&self, tree: &Tree) -> bool {
+        let (map, retained) = (&tree.maps[&self.map], self.snapshots.get_retained());
+        let has_changes = !self.changes.is_empty() || self.snapshots.list_changes().next().is_some();
+        self.health == Health::Usable
+            && (map.snapshot_maps.keys().any(|snapshot| !retained.contains(snapshot))
+                || (has_changes && !retained.is_empty() && self.generation_bytes.is_none()))
     }
 
     fn apply_record(&mut self, record: &Record, source: DataSource, freed: &mut Vec<Range<Address>>) {
@@ -95,19 +134,30 @@ impl Replica {
             (Record::Append { entry, .. }, source) => {
                 self.tail_reserved_block_count +=
                     count_reserved_blocks(entry, matches!(source, DataSource::Bypassed(_)));
+                self.snapshots.handle_append(entry);
                 if !matches!(source, DataSource::Logged) {
                     self.tail_sources.insert(entry.position.sequence, source);
                 }
             }
-            (Record::Install { extents, source: copy_source, progress }, source) => {
-                source.list_install_changes(extents, copy_source.as_ref(), &mut |change| {
+            (Record::Install { progress, .. }, source) => {
+                source.list_install_changes(record, &mut |change| {
                     // A copy into a gap may be older than the lost version.
                     update_lost_blocks(&mut self.lost_blocks, &change, &source, progress.is_none());
-                    self.changes.insert_change(change, freed)
+                    self.snapshots.handle_copy(&change);
+                    self.snapshots.insert_live_change(&mut self.changes, change, freed)
+                })
+            }
+            (Record::InstallOlderVersions { versions, repaired_blocks }, source) => {
+                self.snapshots.update_lost_blocks(&versions.lost_blocks, repaired_blocks);
+                source.list_install_changes(record, &mut |change| {
+                    self.snapshots.handle_copy(&change);
+                    self.snapshots.insert_live_change(&mut self.changes, change, freed)
                 });
             }
             _ => {}
         }
+        let drops_tail = matches!(record, Record::Truncate(_) | Record::Skip { .. });
+        let mut has_snapshot_change = drops_tail || matches!(record, Record::ReleaseSnapshot(_));
         let first_damaged = self.state.first_damaged_entry;
         self.state.apply(record, |entry| {
             let source = self.tail_sources.remove(&entry.position.sequence).unwrap_or(DataSource::Logged);
@@ -115,13 +165,17 @@ impl Replica {
                 count_reserved_blocks(&entry, matches!(source, DataSource::Bypassed(_)));
             let is_damaged = first_damaged.is_some_and(|first| first <= entry.position.sequence);
             let corrupt_blocks = if is_damaged { source.list_corrupt_blocks(&entry) } else { Vec::new() };
+            has_snapshot_change |= self.snapshots.handle_commit(&entry, freed);
             source.list_entry_changes(entry, &mut |change| {
                 update_lost_blocks(&mut self.lost_blocks, &change, &source, true);
-                self.changes.insert_change(change, freed)
+                self.snapshots.insert_live_change(&mut self.changes, change, freed)
             });
             self.lost_blocks.extend(corrupt_blocks.into_iter().map(|block| block..block + 1));
         });
-        if matches!(record, Record::Truncate(_) | Record::Skip { .. }) {
+        if has_snapshot_change {
+            self.snapshots.handle_state(&self.state, freed);
+        }
+        if drops_tail {
             let first_dropped =
                 self.state.tail.back().map_or(SequenceNumber(0), |entry| entry.position.sequence.next());
             free_sources(self.tail_sources.split_off(&first_dropped), freed);
@@ -175,6 +229,8 @@ pub struct FrozenReplica {
     /// Lacks the tail.
     pub state: messages::Replica,
     pub tail: Vec<(Entry, DataSource)>,
+    /// The pages that are reserved for moving its stored versions to snapshot maps.
+    pub reserved_page_count: u64,
 }
 
 #[derive(Default)]
@@ -209,7 +265,34 @@ impl Replicas {
     }
 
     pub fn count_logged_blocks(&self) -> u64 {
-        self.table.values().map(|replica| replica.changes.get_logged_block_count()).sum()
+        let changes = self.table.values().flat_map(|replica| {
+            replica.snapshots.list_changes().map(|(_, changes)| changes).chain([&replica.changes])
+        });
+        changes.map(ChangeMap::get_logged_block_count).sum()
+    }
+
+    /// Returns `None` if the replica has been deleted.
+    pub fn find_map_owner(&self, live_map: MapId) -> Option<ReplicaId> {
+        self.table.iter().find(|(_, replica)| replica.map == live_map).map(|(id, _)| *id)
+    }
+
+    /// See `Replica::has_snapshot_work`.
+    pub fn list_replicas_with_snapshot_work(&self, tree: &Tree) -> Vec<ReplicaId> {
+        let mut ids = self.list_ids();
+        ids.retain(|id| self.table[id].has_snapshot_work(tree));
+        ids
+    }
+
+    /// Calls `update`, which may change what the replica reserves, with the replica and the list of freed addresses.
+    pub fn update_replica(
+        &mut self,
+        id: ReplicaId,
+        update: impl FnOnce(&mut Replica, &mut Vec<Range<Address>>),
+    ) {
+        let replica = self.table.get_mut(&id).expect("an updated replica exists");
+        self.reserved_block_count -= replica.get_reserved_block_count();
+        update(replica, &mut self.generation.freed);
+        self.reserved_block_count += replica.get_reserved_block_count();
     }
 
     pub fn insert_replica(&mut self, id: ReplicaId, replica: Replica) {
@@ -222,26 +305,24 @@ impl Replicas {
         let Some(mut replica) = self.table.remove(&id) else { return };
         self.reserved_block_count -= replica.get_reserved_block_count();
         replica.changes.discard_all(&mut self.generation.freed);
+        replica.snapshots.discard_changes(&mut self.generation.freed);
         free_sources(replica.tail_sources, &mut self.generation.freed);
         self.generation.deleted_maps.push(replica.map);
     }
 
-    /// Adds `changes` before the current ones of the replica that has `map`, or frees them if it has been deleted.
-    pub fn insert_earlier_changes(&mut self, map: MapId, changes: Vec<Change>) {
-        let freed = &mut self.generation.freed;
-        let Some(replica) = self.table.values_mut().find(|replica| replica.map == map) else {
-            return changes.into_iter().for_each(|change| change.discard(freed));
-        };
-        self.reserved_block_count -= replica.get_reserved_block_count();
-        for change in changes {
-            let later_changes = Vec::from_iter(std::iter::from_fn(|| {
-                replica.changes.take_first_change(change.blocks.clone())
-            }));
-            for change in [change].into_iter().chain(later_changes) {
-                replica.changes.insert_change(change, freed);
-            }
+    /// Passes `changes` to `Replica::insert_earlier_changes`, or frees them if the replica has been deleted.
+    pub fn insert_earlier_changes(
+        &mut self,
+        live_map: MapId,
+        snapshot: Option<SequenceNumber>,
+        changes: Vec<Change>,
+    ) {
+        match self.find_map_owner(live_map) {
+            Some(id) => self.update_replica(id, |replica, freed| {
+                replica.insert_earlier_changes(snapshot, changes, freed)
+            }),
+            None => changes.into_iter().for_each(|change| change.discard(&mut self.generation.freed)),
         }
-        self.reserved_block_count += replica.get_reserved_block_count();
     }
 
     /// Makes the next checkpoint save the replica, and adds `size_bytes` to its share of the generation.
@@ -283,7 +364,10 @@ impl Replicas {
         match action {
             Action::Apply(record) => replica.apply_record(record, source, &mut self.generation.freed),
             Action::MarkLostRecords => replica.state.has_lost_records = true,
-            Action::ImportState(state) => replica.state = (**state).clone(),
+            Action::ImportState(state) => {
+                replica.state = (**state).clone();
+                replica.snapshots.handle_state(state, &mut self.generation.freed);
+            }
             Action::MarkDamaged(reason) => replica.damage = Some(reason.clone()),
             Action::Create(_) | Action::Delete => {}
         }
@@ -294,14 +378,24 @@ impl Replicas {
     pub fn freeze_generation(&mut self, tree: &mut Tree) -> Vec<FrozenReplica> {
         let Generation { changed_replicas, deleted_maps, freed, .. } = std::mem::take(&mut self.generation);
         tree.freed.extend(freed);
-        deleted_maps.into_iter().for_each(|map| tree.set_owner(map, Owner::Garbage));
+        for map in deleted_maps {
+            tree.discard_snapshot_maps(map, |_, _| true);
+            tree.set_owner(map, Owner::Garbage);
+        }
         let freeze_replica = |id| {
             let replica = self.table.get_mut(&id)?;
             replica.generation_bytes.take()?;
-            self.reserved_block_count -= replica.changes.get_reserved_block_count();
+            self.reserved_block_count -= replica.get_reserved_block_count();
             let map = tree.get_map_mut(replica.map);
             map.frozen_changes = std::mem::take(&mut replica.changes);
             map.frozen_committed = replica.state.committed.sequence;
+            map.frozen_snapshots = replica.snapshots.get_retained().to_vec();
+            let (snapshot_changes, reserved_page_count) = replica.snapshots.take_changes(&replica.state);
+            for (snapshot, changes) in snapshot_changes {
+                let id = tree.get_or_create_snapshot_map(replica.map, snapshot);
+                tree.get_map_mut(id).frozen_changes = changes;
+            }
+            self.reserved_block_count += replica.get_reserved_block_count();
             let get_source = |entry: &Entry| {
                 replica.tail_sources.get(&entry.position.sequence).cloned().unwrap_or(DataSource::Logged)
             };
@@ -309,9 +403,11 @@ impl Replicas {
                 map: replica.map,
                 state: messages::Replica {
                     lost_blocks: replica.lost_blocks.iter().map(Into::into).collect(),
+                    lost_snapshot_blocks: replica.snapshots.lost_blocks.iter().map(Into::into).collect(),
                     ..encode_state(id, &replica.state, replica.damage.clone())
                 },
                 tail: replica.state.tail.iter().map(|entry| (entry.clone(), get_source(entry))).collect(),
+                reserved_page_count,
             })
         };
         changed_replicas.into_iter().filter_map(freeze_replica).collect()

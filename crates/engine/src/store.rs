@@ -64,6 +64,8 @@ pub struct Store {
     page_repairs: PageRepairs,
     /// The pages that writeback or the leak collector has found corrupt in this run.
     corrupt_pages: FxHashSet<PagePointer>,
+    /// The unreadable pages of snapshot maps whose changes writeback has deferred.
+    deferred_snapshot_pages: FxHashSet<PagePointer>,
     admission: Admission,
     queries: Queries,
     reclaimer: Reclaimer,
@@ -91,6 +93,7 @@ impl Store {
             has_unreadable_frame: false,
             page_repairs: PageRepairs::default(),
             corrupt_pages: FxHashSet::default(),
+            deferred_snapshot_pages: FxHashSet::default(),
             admission: Admission::default(),
             queries: Queries::default(),
             reclaimer: Reclaimer::default(),
@@ -283,6 +286,9 @@ impl Store {
         };
         let decision =
             match step_page.clone().filter(|_| result.is_err() && attempt_count >= IMMEDIATE_READ_ATTEMPTS) {
+                Some((map, blocks)) if self.context.tree.locate_map(map).1.is_some() => {
+                    self.request_snapshot_page_repair(pointer, map, blocks)
+                }
                 Some(_) if is_overwritten() => PageDecision::Replace,
                 Some((map, blocks)) => self.request_page_repair(pointer, map, blocks, attempt_count),
                 None => PageDecision::Retry,
@@ -328,6 +334,7 @@ impl Store {
                 Waiter::WritebackStep(id) => {
                     if decision != PageDecision::Defer {
                         self.page_repairs.end_repair(pointer);
+                        self.deferred_snapshot_pages.remove(&pointer);
                     }
                     self.checkpointer.handle_page(id, &loaded, deferred_blocks.clone())
                 }
@@ -347,20 +354,37 @@ impl Store {
 
     /// Returns `None` if the replica has been deleted.
     fn find_map_owner(&self, map: MapId) -> Option<ReplicaId> {
-        let replicas = &self.context.replicas;
-        replicas
-            .list_ids()
-            .into_iter()
-            .find(|id| replicas.get_replica(*id).is_some_and(|replica| replica.map == map))
+        self.context.replicas.find_map_owner(self.context.tree.locate_map(map).0)
+    }
+
+    /// Asks for the older versions of `blocks`, whose page in the snapshot map `map` cannot be read. Its changes wait
+    /// for that repair however long it takes, because no host needs them.
+    fn request_snapshot_page_repair(
+        &mut self,
+        pointer: PagePointer,
+        map: MapId,
+        blocks: Range<u64>,
+    ) -> PageDecision {
+        let Some(id) = self.find_map_owner(map) else { return PageDecision::Defer };
+        let replica = self.context.replicas.get_replica(id).expect("the owner of a map exists");
+        if !self.deferred_snapshot_pages.insert(pointer)
+            && !replica.snapshots.unreadable_blocks.overlaps(&blocks)
+        {
+            return PageDecision::Replace;
+        }
+        self.context.add_damaged_snapshot_blocks(id, blocks, false);
+        PageDecision::Defer
     }
 
     /// Asks for the blocks of a corrupt page, which writeback replaces without waiting for them.
     fn record_lost_page(&mut self, pointer: PagePointer, map: MapId, blocks: Range<u64>) {
         // The writeback of the repair itself may load the page again.
-        if let Some(id) = self.find_map_owner(map)
-            && self.corrupt_pages.insert(pointer)
-            && let Some(replica) = self.context.replicas.get_replica_mut(id)
-        {
+        let Some(id) = self.find_map_owner(map).filter(|_| self.corrupt_pages.insert(pointer)) else {
+            return;
+        };
+        if let Some(snapshot) = self.context.tree.locate_map(map).1 {
+            self.context.request_snapshot_page_rewrite(id, snapshot, blocks);
+        } else if let Some(replica) = self.context.replicas.get_replica_mut(id) {
             let volume = replica.state.volume;
             replica.lost_blocks.insert(blocks.clone());
             self.checkpointer.add_lost_blocks(map, &blocks);
@@ -566,10 +590,11 @@ impl Store {
         }
     }
 
-    /// Returns the space that the replica's blocks and leaves take, as of their last writeback.
+    /// Returns the space that the replica's blocks and leaves take, with those of its snapshots, as of their last writeback.
     pub fn get_replica_bytes(&self, replica: ReplicaId) -> Option<u64> {
         let map = self.context.replicas.get_replica(replica)?.map;
-        Some(self.context.tree.maps[&map].get_block_count() * BLOCK_BYTES)
+        let tree = &self.context.tree;
+        Some(tree.list_replica_maps(map).map(|id| tree.maps[&id].get_block_count() * BLOCK_BYTES).sum())
     }
 
     /// Applies the sizes of the caches and of the log in `config`, which may change while the store runs.

@@ -45,6 +45,13 @@ pub struct Tree {
 impl Tree {
     pub fn new(mut maps: BTreeMap<MapId, BlockMap>, min_sweep_bytes: u64) -> Self {
         maps.retain(|_, map| !matches!(map.owner, Owner::NewReplica));
+        let snapshot_maps = Vec::from_iter(maps.iter().filter_map(|(id, map)| match map.owner {
+            Owner::Snapshot { live_map, sequence } => Some((live_map, sequence, *id)),
+            _ => None,
+        }));
+        for (live_map, sequence, id) in snapshot_maps {
+            maps.entry(live_map).or_default().snapshot_maps.insert(sequence, id);
+        }
         Self {
             next_map: MapId(maps.last_key_value().map_or(0, |(id, _)| id.0 + 1)),
             garbage: maps
@@ -71,6 +78,48 @@ impl Tree {
         self.next_map = MapId(id.0 + 1);
         self.maps.insert(id, BlockMap::default());
         id
+    }
+
+    /// Returns the live map of the replica that has the map `id`, and the snapshot of `id` if it has one.
+    pub fn locate_map(&self, id: MapId) -> (MapId, Option<SequenceNumber>) {
+        match self.maps[&id].owner {
+            Owner::Snapshot { live_map, sequence } => (live_map, Some(sequence)),
+            _ => (id, None),
+        }
+    }
+
+    /// Notes that the map `id` has a block in the container `index`.
+    pub fn add_container(&mut self, id: MapId, index: u32) {
+        self.get_map_mut(self.locate_map(id).0).containers.insert(index);
+    }
+
+    pub fn get_or_create_snapshot_map(&mut self, live_map: MapId, sequence: SequenceNumber) -> MapId {
+        self.maps[&live_map].snapshot_maps.get(&sequence).copied().unwrap_or_else(|| {
+            let id = self.create_map();
+            self.set_owner(id, Owner::Snapshot { live_map, sequence });
+            self.get_map_mut(live_map).snapshot_maps.insert(sequence, id);
+            id
+        })
+    }
+
+    /// Turns the maps of those snapshots of `live_map` that satisfy `is_obsolete` into garbage.
+    pub fn discard_snapshot_maps(
+        &mut self,
+        live_map: MapId,
+        is_obsolete: impl Fn(SequenceNumber, &BlockMap) -> bool,
+    ) {
+        for (sequence, id) in self.maps[&live_map].snapshot_maps.clone() {
+            if is_obsolete(sequence, &self.maps[&id]) {
+                self.get_map_mut(live_map).snapshot_maps.remove(&sequence);
+                self.get_map_mut(id).containers = self.maps[&live_map].containers.clone();
+                self.set_owner(id, Owner::Garbage);
+            }
+        }
+    }
+
+    /// Returns `live_map`, and then its snapshot maps from the newest to the oldest.
+    pub fn list_replica_maps(&self, live_map: MapId) -> impl Iterator<Item = MapId> {
+        [live_map].into_iter().chain(self.maps[&live_map].snapshot_maps.values().rev().copied())
     }
 
     pub fn add_entry(&mut self, map: MapId, change: CatalogChange) {
@@ -122,7 +171,7 @@ impl Tree {
     pub fn discard_group(&mut self, source: MapId, garbage: &mut Option<MapId>, group: Group) {
         let id = garbage.filter(|id| self.maps.contains_key(id)).unwrap_or_else(|| {
             let id = self.create_map();
-            self.get_map_mut(id).containers = self.maps[&source].containers.clone();
+            self.get_map_mut(id).containers = self.maps[&self.locate_map(source).0].containers.clone();
             self.set_owner(id, Owner::Garbage);
             id
         });

@@ -35,6 +35,41 @@ pub struct Piece {
 }
 
 impl Piece {
+    /// Returns the first piece of `change` within `blocks`.
+    pub fn from_change(change: &Change, blocks: Range<u64>) -> Self {
+        let Change { mut blocks, stamp, content, .. } = change.slice_blocks(blocks);
+        let source = match content {
+            Content::Zeros => Source::Zeros,
+            Content::Corrupt => Source::Corrupt,
+            Content::Logged(data) => Source::Memory(data),
+            Content::Bypassed { address, checksums } => {
+                blocks.end = blocks.start + 1;
+                Source::Stored { address, checksum: get_checksum(&checksums, 0) }
+            }
+        };
+        Self { blocks, stamp, source }
+    }
+
+    /// Returns the piece of `blocks` whose stamps are unknown.
+    pub fn new_lost(blocks: Range<u64>) -> Self {
+        Self { blocks, stamp: SequenceNumber(0), source: Source::Corrupt }
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.stamp.0 == 0 && matches!(self.source, Source::Corrupt)
+    }
+
+    /// Keeps only `blocks`, which are part of the piece.
+    pub fn narrow_blocks(&mut self, blocks: Range<u64>) {
+        if let Source::Memory(data) = &mut self.source
+            && blocks != self.blocks
+        {
+            let get_offset = |block| (block - self.blocks.start) as usize * BLOCK_SIZE;
+            *data = data.slice(get_offset(blocks.start)..get_offset(blocks.end));
+        }
+        self.blocks = blocks;
+    }
+
     /// `data` is that of the piece's only block. Returns `None` if it has matched XXH3.
     pub fn describe_weak_block(&self, data: &[u8], checksum_match: ChecksumMatch) -> Option<WeakBlock> {
         (checksum_match != ChecksumMatch::Xxh3).then(|| WeakBlock {
@@ -83,10 +118,15 @@ impl<'a> View<'a> {
         devices: &'a Devices,
         pins: &'a Pins,
     ) -> Self {
-        let mut changes = ChangeMap::default();
-        changes.copy_changes(map.frozen_changes.find_changes(blocks.clone()), &blocks);
-        changes.copy_changes(later_changes, &blocks);
-        Self { map, devices, pins, changes, blocks, leaf: None, leaf_count: 0 }
+        let mut view = Self::new_stored(map, blocks, devices, pins);
+        view.changes.copy_changes(map.frozen_changes.find_changes(view.blocks.clone()), &view.blocks);
+        view.changes.copy_changes(later_changes, &view.blocks);
+        view
+    }
+
+    /// Returns a view of the pages of `map`, without any change in memory.
+    pub fn new_stored(map: &'a BlockMap, blocks: Range<u64>, devices: &'a Devices, pins: &'a Pins) -> Self {
+        Self { map, devices, pins, changes: ChangeMap::default(), blocks, leaf: None, leaf_count: 0 }
     }
 
     /// Returns what the blocks from `block` on hold, and where that ends. Blocks in the map whose stamps
@@ -115,15 +155,8 @@ impl<'a> View<'a> {
             Lookup::Found(stamp, _) if !change.replaces_stamp(stamp) => return (lookup, end),
             Lookup::Found(..) | Lookup::Skipped => {}
         }
-        let (source, end) = match change.slice_blocks(block..end).content {
-            Content::Zeros => (Source::Zeros, end),
-            Content::Corrupt => (Source::Corrupt, end),
-            Content::Logged(data) => (Source::Memory(data), end),
-            Content::Bypassed { address, checksums } => {
-                (Source::Stored { address, checksum: get_checksum(&checksums, 0) }, block + 1)
-            }
-        };
-        (Lookup::Found(change.stamp, source), end)
+        let piece = Piece::from_change(&change, block..end);
+        (Lookup::Found(piece.stamp, piece.source), piece.blocks.end)
     }
 
     /// Returns a bound for the last committed write of `block` in the map.

@@ -3,57 +3,53 @@
 //! Logged data overwrites its block in place, or goes to a new block. Leaves and group pages always go to
 //! new blocks, so the last checkpoint stays intact.
 //!
+//! The first **pass** covers the live maps. Each later one covers, for each replica, the newest snapshot map that has
+//! changes, because a version moves only to an older map.
+//!
 //! Invariant: no step runs before the generation is durable in the log, which repairs a torn overwrite.
 
+mod displacement;
 mod group;
 mod leaf;
+mod snapshot_work;
+mod step;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use voldrain_types::SequenceNumber;
 
-use self::group::store_region;
-use self::leaf::LeafBuilder;
-use crate::cache::PageKind;
+use self::displacement::{Displacement, GroupFate};
+use self::snapshot_work::plan_snapshot_work;
+use self::step::{Step, WaitReason, apply_next_unit, check_space, defer_blocks, find_zeroed_groups};
 use crate::changes::{Change, Content};
 use crate::context::Context;
-use crate::deferred_changes::defer_changes;
-use crate::devices::{LoadedPage, PageKey, Pins, Waiter};
+use crate::devices::{LoadedPage, Pins, Waiter};
 use crate::format::messages::DeferredChange;
 use crate::format::pages::{PagePointer, Region};
-use crate::format::{GROUP_BLOCKS, GROUP_REGIONS, REGION_BLOCKS, count_whole_units, get_unit_blocks};
+use crate::format::{GROUP_BLOCKS, REGION_BLOCKS, count_whole_units, get_unit_blocks};
 use crate::io::Lane;
-use crate::map::{Group, GroupBase, GroupLookup, MapId};
+use crate::map::{GroupLookup, MapId};
+use crate::replica::FrozenReplica;
 
 /// Bounds the time of one call of `advance`, in regions and ranges of groups.
 const MAX_UNITS_PER_CALL: usize = 16;
-
-/// The changes within one region, or a range of zeros that spans several.
-struct Step {
-    map: MapId,
-    blocks: Range<u64>,
-    pins: Pins,
-    /// The blocks whose changes the step defers next.
-    deferred_blocks: Option<Range<u64>>,
-}
-
-enum WaitReason {
-    Page(PageKey),
-    Space { block_count: u64 },
-}
-
-impl From<PageKey> for WaitReason {
-    fn from(key: PageKey) -> Self {
-        Self::Page(key)
-    }
-}
+/// What one checkpoint spends on the whole regions within the zeros of replicas with snapshots, in the units of
+/// `apply_next_unit`. It defers the others, because one discard or deleted snapshot can move a million leaves.
+const ZEROS_BUDGET: u64 = 32_768;
+/// It also defers them while fewer blocks are available, because nothing has reserved their pages.
+const MIN_ZEROS_BLOCK_COUNT: i64 = 16;
 
 pub struct Writeback {
     /// The maps with changes that no step covers yet, and the first such block of the first map.
     remaining_maps: VecDeque<MapId>,
     next_block: u64,
+    /// The live maps of the replicas that may need a further pass.
+    live_maps_with_snapshots: Vec<MapId>,
+    /// What remains of the pages that those replicas have reserved for stored versions.
+    reserved_page_count: u64,
+    /// What remains of `ZEROS_BUDGET`.
+    zeros_budget: u64,
     steps: FxHashMap<u64, Step>,
     ready_steps: VecDeque<u64>,
     next_step_id: u64,
@@ -63,20 +59,33 @@ pub struct Writeback {
     garbage_maps: FxHashMap<MapId, Option<MapId>>,
     /// The free blocks that the first ready step waits for.
     pub required_block_count: u64,
-    /// What the checkpoint must add to the states of its replicas.
+    /// What the checkpoint must add to the states of its replicas, by live map.
     pub deferred_changes: Vec<(MapId, Vec<DeferredChange>)>,
+    pub lost_snapshot_blocks: Vec<(MapId, Range<u64>)>,
 }
 
 impl Writeback {
-    pub fn new(context: &mut Context, maps: impl Iterator<Item = MapId>) -> Self {
-        let remaining_maps: VecDeque<MapId> = maps.collect();
-        let list_changes = || remaining_maps.iter().map(|id| &context.tree.maps[id].frozen_changes);
+    pub fn new(context: &mut Context, replicas: &[FrozenReplica]) -> Self {
+        let remaining_maps: VecDeque<MapId> = replicas.iter().map(|replica| replica.map).collect();
+        remaining_maps.iter().for_each(|live_map| plan_snapshot_work(context, *live_map));
+        let tree = &context.tree;
+        let list_changes = || {
+            let maps = remaining_maps.iter().flat_map(|live_map| tree.list_replica_maps(*live_map));
+            maps.map(|id| &tree.maps[&id].frozen_changes)
+        };
         let total_work = list_changes().map(|changes| changes.get_work()).sum();
+        let reserved_page_count = replicas.iter().map(|replica| replica.reserved_page_count).sum();
         context.checkpoint_reserved_block_count =
-            list_changes().map(|changes| changes.get_reserved_block_count()).sum();
+            list_changes().map(|changes| changes.get_reserved_block_count()).sum::<u64>()
+                + reserved_page_count;
+        let has_snapshots = |live_map: &MapId| !tree.maps[live_map].frozen_snapshots.is_empty();
         Self {
+            live_maps_with_snapshots: remaining_maps.iter().copied().filter(has_snapshots).collect(),
             remaining_maps,
             next_block: 0,
+            reserved_page_count,
+            // Each write can divide a deferred range of zeros, so a larger generation must apply more of them.
+            zeros_budget: ZEROS_BUDGET + total_work,
             steps: FxHashMap::default(),
             ready_steps: VecDeque::new(),
             next_step_id: 0,
@@ -85,11 +94,12 @@ impl Writeback {
             garbage_maps: FxHashMap::default(),
             required_block_count: 0,
             deferred_changes: Vec::new(),
+            lost_snapshot_blocks: Vec::new(),
         }
     }
 
     pub fn get_progress(&self) -> f64 {
-        if self.remaining_maps.is_empty() {
+        if self.remaining_maps.is_empty() && self.live_maps_with_snapshots.is_empty() {
             1.0
         } else {
             (self.started_work as f64 / self.total_work.max(1) as f64).min(1.0)
@@ -97,7 +107,10 @@ impl Writeback {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.remaining_maps.is_empty() && self.steps.is_empty()
+        self.remaining_maps.is_empty()
+            && self.steps.is_empty()
+            && self.live_maps_with_snapshots.is_empty()
+            && self.reserved_page_count == 0
     }
 
     /// Returns the map and a block of the region for which the step needs its page.
@@ -107,7 +120,8 @@ impl Writeback {
         (*map, change.map_or(blocks.start, |change| change.blocks.start.max(blocks.start)))
     }
 
-    /// Whether `pointer` is the leaf of the step's region, and its changes replace every block that the leaf may have.
+    /// Whether `pointer` is the leaf of the step's region, and its changes replace every block that the leaf may have,
+    /// and no snapshot may need one.
     pub fn is_leaf_overwritten(&self, context: &Context, step_id: u64, pointer: PagePointer) -> bool {
         let (map, block) = self.locate_step(context, step_id);
         let (map, region) = (&context.tree.maps[&map], block / REGION_BLOCKS);
@@ -124,7 +138,7 @@ impl Writeback {
             })
             .map(|change| change.blocks.end.min(blocks.end) - change.blocks.start.max(blocks.start))
             .sum();
-        leaf.page == pointer && replaced_count == REGION_BLOCKS
+        leaf.page == pointer && replaced_count == REGION_BLOCKS && map.frozen_snapshots.is_empty()
     }
 
     /// `deferred_blocks` are those of the page, if it is unreadable and must not be replaced.
@@ -144,33 +158,25 @@ impl Writeback {
             if context.devices.get_queued_write_count() >= depth {
                 return;
             }
+            if self.remaining_maps.is_empty() && self.steps.is_empty() {
+                self.start_pass(context);
+            }
             let is_due = target_progress >= 1.0 || self.get_progress() < target_progress;
-            if self.ready_steps.is_empty()
-                && !(is_due && self.steps.len() < depth && self.start_step(context))
-            {
-                return;
+            if self.ready_steps.is_empty() {
+                if !is_due || self.steps.len() >= depth || self.remaining_maps.is_empty() {
+                    return;
+                } else if !self.start_step(context) {
+                    continue;
+                }
             }
             let step_id = self.ready_steps[0];
-            let step = self.steps.get_mut(&step_id).expect("a ready step exists");
-            let reserved_count = context.tree.maps[&step.map].frozen_changes.get_reserved_block_count();
-            let result = match step.deferred_blocks.clone() {
-                Some(blocks) => defer_blocks(context, step.map, &blocks).map(|changes| {
-                    self.deferred_changes.push((step.map, changes));
-                    step.deferred_blocks = None;
-                }),
-                None => apply_next_unit(context, step, self.garbage_maps.entry(step.map).or_default()),
-            };
-            let changes = &context.tree.maps[&step.map].frozen_changes;
-            context.checkpoint_reserved_block_count -= reserved_count - changes.get_reserved_block_count();
-            match result {
-                Ok(()) if changes.find_changes(step.blocks.clone()).next().is_some() => continue,
-                Ok(()) => drop(self.steps.remove(&step_id)),
-                Err(WaitReason::Page(key)) => context.devices.load_page(
-                    key,
-                    Lane::Writeback,
-                    Waiter::WritebackStep(step_id),
-                    &mut step.pins,
-                ),
+            match self.run_step(context, step_id) {
+                Ok(false) => continue,
+                Ok(true) => drop(self.steps.remove(&step_id)),
+                Err(WaitReason::Page(key)) => {
+                    let pins = &mut self.steps.get_mut(&step_id).expect("a ready step exists").pins;
+                    context.devices.load_page(key, Lane::Writeback, Waiter::WritebackStep(step_id), pins)
+                }
                 Err(WaitReason::Space { block_count }) => {
                     self.required_block_count = block_count;
                     return;
@@ -181,32 +187,80 @@ impl Writeback {
         context.has_more_work = true;
     }
 
+    /// Returns whether the step has finished.
+    fn run_step(&mut self, context: &mut Context, step_id: u64) -> Result<bool, WaitReason> {
+        let step = self.steps.get_mut(&step_id).expect("a ready step exists");
+        let (map, blocks) = (step.map, step.blocks.clone());
+        if let Some(deferred_blocks) = step.deferred_blocks.clone() {
+            check_space(context, map, &deferred_blocks)?;
+            step.deferred_blocks = None;
+            self.defer_blocks(context, map, &deferred_blocks);
+        } else {
+            let reserved_count = context.tree.maps[&map].frozen_changes.get_reserved_block_count();
+            let mut displacement = Displacement::new(&context.tree, map);
+            let cost =
+                apply_next_unit(context, step, self.garbage_maps.entry(map).or_default(), &mut displacement)?;
+            release_reservation(context, map, reserved_count);
+            let (added_work, added_block_count) = displacement.move_versions(context);
+            let covered_count = added_block_count.min(self.reserved_page_count);
+            self.reserved_page_count -= covered_count;
+            context.checkpoint_reserved_block_count -= covered_count;
+            self.total_work += added_work;
+            if displacement.has_snapshots() {
+                self.zeros_budget = self.zeros_budget.saturating_sub(cost);
+            }
+            let lost_blocks = displacement.lost_blocks.into_iter();
+            self.lost_snapshot_blocks.extend(lost_blocks.map(|blocks| (displacement.live_map, blocks)));
+        }
+        Ok(context.tree.maps[&map].frozen_changes.find_changes(blocks).next().is_none())
+    }
+
+    fn defer_blocks(&mut self, context: &mut Context, map: MapId, blocks: &Range<u64>) {
+        let reserved_count = context.tree.maps[&map].frozen_changes.get_reserved_block_count();
+        self.deferred_changes.push((context.tree.locate_map(map).0, defer_blocks(context, map, blocks)));
+        release_reservation(context, map, reserved_count);
+    }
+
+    fn start_pass(&mut self, context: &mut Context) {
+        let tree = &context.tree;
+        self.live_maps_with_snapshots.retain(|live_map| {
+            let map = tree.list_replica_maps(*live_map).find(|id| !tree.maps[id].frozen_changes.is_empty());
+            self.remaining_maps.extend(map);
+            map.is_some()
+        });
+        if self.remaining_maps.is_empty() {
+            context.checkpoint_reserved_block_count -= std::mem::take(&mut self.reserved_page_count);
+        }
+    }
+
+    /// Returns false if the pass has no further step, or if it has deferred a change instead.
     fn start_step(&mut self, context: &mut Context) -> bool {
         while let Some(&id) = self.remaining_maps.front() {
-            let map = context.tree.maps.get_mut(&id).expect("a frozen map exists");
-            if map.containers.iter().any(|index| context.devices.containers.is_damaged(*index)) {
+            let tree = &mut context.tree;
+            let containers = &tree.maps[&tree.locate_map(id).0].containers;
+            if containers.iter().any(|index| context.devices.containers.is_damaged(*index)) {
                 // The replica is marked as damaged, and its blocks may lie in a file that must not change.
-                context.checkpoint_reserved_block_count -= map.frozen_changes.get_reserved_block_count();
-                map.frozen_changes.discard_all(&mut context.tree.freed);
+                let changes = &mut tree.maps.get_mut(&id).expect("a frozen map exists").frozen_changes;
+                context.checkpoint_reserved_block_count -= changes.get_reserved_block_count();
+                changes.discard_all(&mut tree.freed);
             }
-            let Some(change) = map.frozen_changes.find_changes(self.next_block..u64::MAX).next() else {
+            let changes = &context.tree.maps[&id].frozen_changes;
+            let Some(change) = changes.find_changes(self.next_block..u64::MAX).next() else {
                 self.remaining_maps.pop_front();
                 self.next_block = 0;
                 continue;
             };
-            let mut blocks =
-                get_unit_blocks(change.blocks.start.max(self.next_block) / REGION_BLOCKS, REGION_BLOCKS);
-            if matches!(change.content, Content::Zeros) && change.blocks.start <= blocks.start {
-                let whole_regions_end =
-                    count_whole_units(change.blocks.end, REGION_BLOCKS).saturating_mul(REGION_BLOCKS);
-                blocks.end = blocks.end.max(whole_regions_end);
-            }
-            for change in map.frozen_changes.find_changes(blocks.clone()) {
+            let (blocks, is_deferred) = self.choose_blocks(context, id, change);
+            for change in changes.find_changes(blocks.clone()) {
                 let block_count = change.blocks.end.min(blocks.end) - change.blocks.start.max(blocks.start);
                 self.started_work += u64::from(change.blocks.end <= blocks.end)
                     + change.get_logged_block_count().min(block_count);
             }
             self.next_block = blocks.end;
+            if is_deferred {
+                self.defer_blocks(context, id, &blocks);
+                return false;
+            }
             self.next_step_id += 1;
             self.steps.insert(
                 self.next_step_id,
@@ -217,134 +271,45 @@ impl Writeback {
         }
         false
     }
-}
 
-/// Waits for the new blocks that the frozen changes of `map` within the `blocks` of one step may need.
-fn check_space(context: &Context, map: MapId, blocks: &Range<u64>) -> Result<(), WaitReason> {
-    let changes = context.tree.maps[&map].frozen_changes.find_changes(blocks.clone());
-    let block_count = changes.map(Change::get_logged_block_count).sum::<u64>().min(REGION_BLOCKS) + 2;
-    if context.devices.can_allocate(block_count) { Ok(()) } else { Err(WaitReason::Space { block_count }) }
-}
-
-/// Defers the changes of `blocks`, which lie in one group.
-fn defer_blocks(
-    context: &mut Context,
-    map: MapId,
-    blocks: &Range<u64>,
-) -> Result<Vec<DeferredChange>, WaitReason> {
-    check_space(context, map, blocks)?;
-    let changes = defer_changes(context, map, blocks);
-    // Earlier regions of this checkpoint may have left their catalog entries to the group's last step.
-    let (index, block_map) = (blocks.start / GROUP_BLOCKS, &context.tree.maps[&map]);
-    if block_map.frozen_changes.find_changes(get_unit_blocks(index, GROUP_BLOCKS)).next().is_none()
-        && let Some(group) = block_map.get_group(index)
-    {
-        context.tree.add_entry(map, group.describe_group(index));
-    }
-    Ok(changes)
-}
-
-/// Applies the first remaining changes of `step`: to a range of whole groups, or else to one region.
-fn apply_next_unit(
-    context: &mut Context,
-    step: &Step,
-    garbage: &mut Option<MapId>,
-) -> Result<(), WaitReason> {
-    let map = &context.tree.maps[&step.map];
-    let Some(change) = map.frozen_changes.find_changes(step.blocks.clone()).next() else { return Ok(()) };
-    let change = change.slice_blocks(step.blocks.clone());
-    let groups = change.blocks.start / GROUP_BLOCKS..count_whole_units(change.blocks.end, GROUP_BLOCKS);
-    if matches!(change.content, Content::Zeros)
-        && change.blocks.start.is_multiple_of(GROUP_BLOCKS)
-        && !groups.is_empty()
-    {
-        let (end, is_replaced) = match map.find_group(groups.start) {
-            GroupLookup::Zeros { stamp, end } => (end.min(groups.end), change.replaces_stamp(stamp)),
-            GroupLookup::Mapped(group) if change.replaces_stamp(group.max_stamp) => (groups.start + 1, true),
-            GroupLookup::Mapped(_) => return apply_to_region(context, step, &change, garbage),
-        };
-        let map = context.tree.get_map_mut(step.map);
-        map.frozen_changes.take_first_change(change.blocks.start..end.saturating_mul(GROUP_BLOCKS));
-        if is_replaced {
-            if let Some(group) = map.remove_group(groups.start) {
-                context.tree.discard_group(step.map, garbage, group);
-            }
-            context.tree.zero_groups(step.map, groups.start..end, change.stamp);
-        }
-        return Ok(());
-    }
-    apply_to_region(context, step, &change, garbage)
-}
-
-/// Applies the changes within the region of `first_change`.
-fn apply_to_region(
-    context: &mut Context,
-    step: &Step,
-    first_change: &Change,
-    garbage: &mut Option<MapId>,
-) -> Result<(), WaitReason> {
-    let region = first_change.blocks.start / REGION_BLOCKS;
-    let (blocks, group_index) = (get_unit_blocks(region, REGION_BLOCKS), region / GROUP_REGIONS);
-    let (map, devices) = (&context.tree.maps[&step.map], &context.devices);
-    let (new_group, old_entry, group_page) = match map.find_group(group_index) {
-        GroupLookup::Zeros { stamp, .. } => (Some(Group::new_zeros(stamp)), Region::Zeros { stamp }, None),
-        GroupLookup::Mapped(group) => {
-            let page = match group.base {
-                GroupBase::Page(pointer) => devices.find_page(&step.pins, PageKind::Group, pointer)?.cloned(),
-                GroupBase::Zeros { .. } => None,
-            };
-            (None, group.find_region(region, devices, &step.pins)?, page)
-        }
-    };
-    let is_replaced_whole = first_change.blocks.start == blocks.start
-        && first_change.blocks.end >= blocks.end
-        && first_change.replaces_stamp(old_entry.get_max_stamp());
-    let is_zeroed_whole = is_replaced_whole && matches!(first_change.content, Content::Zeros);
-    // The old leaf is needed unless its blocks are all dropped, and it is not needed to free them.
-    let is_one_run_replaced = is_replaced_whole
-        && matches!(first_change.content, Content::Bypassed { .. })
-        && matches!(old_entry, Region::Leaf(leaf) if leaf.get_all_addresses().is_some());
-    let is_leaf_needed = !is_zeroed_whole && !is_one_run_replaced;
-    let old_leaf = match old_entry {
-        Region::Leaf(leaf) if is_leaf_needed => {
-            devices.find_page(&step.pins, PageKind::Leaf, leaf.page)?.cloned()
-        }
-        _ => None,
-    };
-    check_space(context, step.map, &blocks)?;
-
-    if let Region::Leaf(leaf) = old_entry {
-        context.devices.cache.remove_page(PageKind::Leaf, leaf.page);
-        match leaf.get_all_addresses() {
-            None if !is_leaf_needed => {
-                let mut group = Group::new_zeros(SequenceNumber(0));
-                group.set_region(region, old_entry);
-                group.block_count = old_entry.get_allocated_block_count() as u32;
-                context.tree.discard_group(step.map, garbage, group);
-            }
-            addresses => {
-                context.tree.free_later(leaf.page.address..leaf.page.address + 1);
-                // Without a readable leaf, the other blocks of the region are left to the `LeakCollector`.
-                context.tree.free_later(addresses.filter(|_| old_leaf.is_none()).unwrap_or_default());
-            }
-        }
-    }
-    let entry = if is_zeroed_whole {
-        context.tree.get_map_mut(step.map).frozen_changes.take_first_change(blocks);
-        Region::Zeros { stamp: first_change.stamp }
-    } else {
-        let mut leaf = LeafBuilder::new(context, step.map, old_entry, old_leaf);
-        while let Some(change) =
-            context.tree.get_map_mut(step.map).frozen_changes.take_first_change(blocks.clone())
+    /// Returns the blocks of the next step, whose first change is `change`, and whether they must be deferred.
+    fn choose_blocks(&self, context: &Context, map: MapId, change: &Change) -> (Range<u64>, bool) {
+        let region = get_unit_blocks(change.blocks.start.max(self.next_block) / REGION_BLOCKS, REGION_BLOCKS);
+        if !matches!(change.content, Content::Zeros)
+            || change.blocks.start > region.start
+            || change.blocks.end < region.end
         {
-            leaf.apply_change(context, change);
+            return (region, false);
         }
-        leaf.write_leaf(context)
-    };
-
-    if let Some(group) = new_group {
-        context.tree.insert_group(step.map, group_index, group);
+        let whole_regions =
+            region.start..count_whole_units(change.blocks.end, REGION_BLOCKS).saturating_mul(REGION_BLOCKS);
+        let displacement = Displacement::new(&context.tree, map);
+        if !displacement.has_snapshots() {
+            return (whole_regions, false);
+        } else if self.zeros_budget == 0 || context.get_available_block_count() < MIN_ZEROS_BLOCK_COUNT {
+            return (whole_regions, true);
+        }
+        // Regions that must be examined get a step each, so that their leaves are read concurrently.
+        let (index, change) = (region.start / GROUP_BLOCKS, change.slice_blocks(whole_regions.clone()));
+        let group_end = match context.tree.maps[&map].find_group(index) {
+            GroupLookup::Zeros { end, .. } => end,
+            GroupLookup::Mapped(group)
+                if find_zeroed_groups(&change).is_none()
+                    || matches!(
+                        displacement.decide_group_fate(context, &change, index, group),
+                        GroupFate::Divided
+                    ) =>
+            {
+                return (region, false);
+            }
+            GroupLookup::Mapped(_) => index + 1,
+        };
+        (region.start..whole_regions.end.min(group_end.saturating_mul(GROUP_BLOCKS)), false)
     }
-    store_region(context, step.map, region, (old_entry, entry), group_page);
-    Ok(())
+}
+
+/// Releases what the frozen changes of `map` no longer reserve of `previous_block_count`.
+fn release_reservation(context: &mut Context, map: MapId, previous_block_count: u64) {
+    context.checkpoint_reserved_block_count -=
+        previous_block_count - context.tree.maps[&map].frozen_changes.get_reserved_block_count();
 }

@@ -56,8 +56,7 @@ mod tests {
         let mut limit = BlockLimit(10);
         limit.include_record(&record);
         let extents = vec![build_extent(5..100, 0, ExtentContent::Corrupt)];
-        let mut result =
-            ScanResult { extents, next_block: 100, has_read_error: false, has_weak_checksums: None };
+        let mut result = ScanResult { extents, next_block: 100, ..ScanResult::default() };
         limit.remove_excess_corruption(&mut result);
         result.extents[0].blocks.clone()
     }

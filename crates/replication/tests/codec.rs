@@ -66,8 +66,7 @@ fn create_replies() -> Vec<Reply> {
     };
     let extent =
         Extent { blocks: 1..3, stamp: SequenceNumber(1), content: ExtentContent::Checksums(vec![1, 2]) };
-    let result =
-        ScanResult { extents: vec![extent], next_block: 3, has_read_error: false, has_weak_checksums: None };
+    let result = ScanResult { extents: vec![extent], next_block: 3, ..ScanResult::default() };
     vec![
         Reply::Session {
             volume: VolumeId(7),

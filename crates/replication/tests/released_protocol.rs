@@ -98,7 +98,7 @@ fn build_replies() -> Vec<Reply> {
         contents.map(|content| Extent { blocks: 15..16, stamp: SequenceNumber(17), content }).into();
     let scan = ScanReply {
         source_positions: Vec::new(),
-        result: ScanResult { extents, next_block: 18, has_read_error: false, has_weak_checksums: None },
+        result: ScanResult { extents, next_block: 18, ..ScanResult::default() },
         covered_through: SequenceNumber(19),
         committed: None,
     };

@@ -5,6 +5,7 @@
 mod latency_controller;
 mod lineage;
 mod log_damage;
+mod snapshots;
 mod state;
 mod store;
 mod store_set;
@@ -12,6 +13,7 @@ mod store_set;
 pub use latency_controller::*;
 pub use lineage::Lineage;
 pub use log_damage::LogDamage;
+pub use snapshots::*;
 pub use state::*;
 pub use store::*;
 pub use store_set::StoreSet;

@@ -59,7 +59,14 @@ impl LogDamage {
     ) -> Vec<Record> {
         let Some(progress) = self.replicas.get_mut(&replica) else { return vec![record] };
         match (&mut *progress, record) {
-            (_, record @ (Record::Fence(_) | Record::SetComparisonEpoch(Some(_)))) => vec![record],
+            (
+                _,
+                record
+                @ (Record::Fence(_) | Record::SetComparisonEpoch(Some(_)) | Record::ReleaseSnapshot(_)),
+            ) => vec![record],
+            (_, Record::InstallOlderVersions { versions, .. }) => {
+                vec![Record::InstallOlderVersions { versions, repaired_blocks: 0..0 }]
+            }
             // The copy's progress assumes earlier copies, which the hole may have held.
             (_, Record::Install { extents, source, .. }) => {
                 vec![Record::Install { extents, progress: None, source }]
@@ -137,12 +144,16 @@ impl Progress {
         }
         let later_entries = entries.drain(..).filter(|entry| entry.position > to);
         let appends = later_entries.map(|entry| Record::Append { entry, committed });
-        let commit = state.find_proven_sequence(to).map(Record::Commit);
+        let proven = state.find_proven_sequence(to);
+        // The list lacks the changes of the hole, until the next skip from a target.
+        let mut snapshots = state.snapshots.clone();
+        let proven_entries = state.tail.iter().filter(|entry| Some(entry.position.sequence) <= proven);
+        proven_entries.for_each(|entry| entry.update_snapshots(&mut snapshots));
         // The hole may have held whole epochs.
         let lineage =
             if to.epoch == state.committed.epoch { state.lineage.clone() } else { Lineage::default() };
-        let skip = Record::Skip { to, delta_start: None, lineage };
-        let records = commit.into_iter().chain([skip]).chain(appends).collect();
+        let skip = Record::Skip { to, delta_start: None, lineage, snapshots };
+        let records = proven.map(Record::Commit).into_iter().chain([skip]).chain(appends).collect();
         *self = Self::Reconnected;
         records
     }

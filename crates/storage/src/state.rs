@@ -11,9 +11,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, SequenceNumber, VolumeId};
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, SequenceNumber, Snapshot, VolumeId};
 
-use crate::Lineage;
+use crate::{Lineage, OlderVersions};
 
 /// Every block index, whatever the size of the volume.
 pub const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
@@ -38,13 +38,18 @@ pub enum Operation {
         first_block: u64,
         block_count: u64,
     },
+    /// The snapshot's `sequence` is that of the entry.
+    #[serde(skip)]
+    CreateSnapshot(Box<Snapshot>),
+    #[serde(skip)]
+    DeleteSnapshot(SequenceNumber),
 }
 
 impl Operation {
     /// Returns the blocks that the operation changes.
     pub fn get_blocks(&self) -> Range<u64> {
         match self {
-            Self::StartEpoch => 0..0,
+            Self::StartEpoch | Self::CreateSnapshot(_) | Self::DeleteSnapshot(_) => 0..0,
             Self::Write { first_block, data } => *first_block..first_block + (data.len() / BLOCK_SIZE) as u64,
             Self::Zero { first_block, block_count } => *first_block..first_block + block_count,
         }
@@ -53,7 +58,7 @@ impl Operation {
     pub fn get_data_length(&self) -> usize {
         match self {
             Self::Write { data, .. } => data.len(),
-            Self::StartEpoch | Self::Zero { .. } => 0,
+            _ => 0,
         }
     }
 }
@@ -103,6 +108,17 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// Removes the blocks from `end` on, which is not below the first block.
+    pub fn truncate_blocks(&mut self, end: u64) {
+        self.blocks.end = self.blocks.end.min(end);
+        let block_count = (self.blocks.end - self.blocks.start) as usize;
+        match &mut self.content {
+            ExtentContent::Data(data) => data.truncate(block_count * BLOCK_SIZE),
+            ExtentContent::Checksums(checksums) => checksums.truncate(block_count),
+            ExtentContent::Zeros | ExtentContent::Corrupt => {}
+        }
+    }
+
     pub fn get_data_length(&self) -> usize {
         match &self.content {
             ExtentContent::Data(data) => data.len(),
@@ -141,12 +157,14 @@ pub enum Record {
     /// Discards the tail's entries above this number.
     Truncate(SequenceNumber),
     /// Discards the tail and continues the log at the committed position `to`, leaving gaps.
-    /// An empty replica becomes a delta if `delta_start` is set. `lineage` is that of `to`.
+    /// An empty replica becomes a delta if `delta_start` is set. `lineage` and `snapshots` are those of `to`.
     Skip {
         to: Position,
         delta_start: Option<Position>,
         #[serde(skip)]
         lineage: Lineage,
+        #[serde(skip)]
+        snapshots: Vec<Snapshot>,
     },
     /// Stores copied blocks (`Data` and `Zeros`), each only if its stamp is at least the block's
     /// current stamp. A `Corrupt` extent replaces only a lower stamp, and makes its blocks fail
@@ -167,6 +185,14 @@ pub enum Record {
     ClearLostRecords,
     /// Sets `ReplicaState::comparison_epoch`.
     SetComparisonEpoch(Option<Epoch>),
+    /// Stores copied versions like `Install`, which it precedes, but says nothing about the latest version of a block.
+    /// `repaired_blocks` then have all their versions, and `versions.lost_blocks` may lack some.
+    #[serde(skip)]
+    InstallOlderVersions { versions: OlderVersions, repaired_blocks: Range<u64> },
+    /// Stops retaining the versions of a committed snapshot before its deletion is in the log. On a full disk, it passes the
+    /// records that wait.
+    #[serde(skip)]
+    ReleaseSnapshot(SequenceNumber),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,6 +235,12 @@ pub struct ReplicaState {
     /// their data must not be sent. Each start finds it again.
     #[serde(skip)]
     pub first_damaged_entry: Option<SequenceNumber>,
+    /// The snapshots at `committed`, ascending.
+    #[serde(skip)]
+    pub snapshots: Vec<Snapshot>,
+    /// See `Record::ReleaseSnapshot`. Ascending. It may name a snapshot that is later than `committed`.
+    #[serde(skip)]
+    pub released_snapshots: Vec<SequenceNumber>,
 }
 
 impl ReplicaState {
@@ -220,6 +252,12 @@ impl ReplicaState {
     /// be older than one that it reported.
     pub fn is_complete(&self) -> bool {
         self.gaps.is_empty() && !self.has_lost_records && !self.needs_comparison()
+    }
+
+    /// Returns the snapshots whose versions the replica keeps, ascending.
+    pub fn list_retained_snapshots(&self) -> impl Iterator<Item = SequenceNumber> {
+        let sequences = self.snapshots.iter().map(|snapshot| snapshot.sequence);
+        sequences.filter(|sequence| !self.released_snapshots.contains(sequence))
     }
 
     pub fn is_entry_intact(&self, sequence: SequenceNumber) -> bool {
@@ -271,7 +309,7 @@ impl ReplicaState {
     }
 
     /// Applies `record`, and passes each newly committed entry to `on_commit` in order.
-    /// The caller stores the extents of `Record::Install`.
+    /// The caller stores the extents of the records that have any.
     pub fn apply(&mut self, record: &Record, on_commit: impl FnMut(Entry)) {
         match record {
             Record::Fence(epoch) => self.fenced_epoch = self.fenced_epoch.max(*epoch),
@@ -282,9 +320,15 @@ impl ReplicaState {
             }
             Record::Commit(sequence) => self.commit_through(*sequence, on_commit),
             Record::Truncate(sequence) => self.tail.retain(|entry| entry.position.sequence <= *sequence),
-            Record::Skip { to, delta_start, lineage } => {
+            Record::Skip { to, delta_start, lineage, snapshots } => {
                 self.skip_to(*to, *delta_start);
-                self.lineage = lineage.clone();
+                (self.lineage, self.snapshots) = (lineage.clone(), snapshots.clone());
+            }
+            Record::InstallOlderVersions { .. } => {}
+            Record::ReleaseSnapshot(sequence) => {
+                if let Err(index) = self.released_snapshots.binary_search(sequence) {
+                    self.released_snapshots.insert(index, *sequence);
+                }
             }
             Record::Install { extents, progress, source } => {
                 if let Some(bounds) = &mut self.salvage_bounds {
@@ -312,6 +356,10 @@ impl ReplicaState {
                 }
             }
         }
+        self.released_snapshots.retain(|sequence| {
+            *sequence > self.committed.sequence
+                || self.snapshots.iter().any(|snapshot| snapshot.sequence == *sequence)
+        });
         let last_sequence = self.tail.back().map(|entry| entry.position.sequence);
         self.first_damaged_entry.take_if(|first| last_sequence < Some(*first));
         self.source_positions.retain(|source| {
@@ -322,7 +370,9 @@ impl ReplicaState {
     fn commit_through(&mut self, sequence: SequenceNumber, mut on_commit: impl FnMut(Entry)) {
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.position.sequence <= sequence) {
             self.lineage.advance_position(&mut self.committed, entry.position);
-            self.salvage_bounds.take_if(|_| entry.operation != Operation::StartEpoch);
+            self.salvage_bounds
+                .take_if(|_| entry.is_placeholder() || !entry.operation.get_blocks().is_empty());
+            entry.update_snapshots(&mut self.snapshots);
             on_commit(entry);
         }
     }

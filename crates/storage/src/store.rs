@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use voldrain_types::{DiskKey, ReplicaId, SequenceNumber, VolumeId};
 
-use crate::{Extent, Record, ReplicaState};
+use crate::{Extent, OlderVersions, Record, ReplicaState};
 
 /// Numbers the changes submitted to one store since it was opened, across its replicas, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,13 +24,18 @@ pub enum ScanMode {
     /// The same with XXH3, because all blocks that end with their own CRC-32C have the same CRC-32C.
     /// Release 0.2.0 does not know it.
     Hashes,
+    /// `Data` and `Zeros` for the blocks whose stamps in the snapshot `sequence` are above `after`. Blocks are `Corrupt`
+    /// with stamp 0 if their version may be lost, or if the replica does not retain that snapshot.
+    Snapshot { sequence: SequenceNumber, after: SequenceNumber },
 }
 
 /// The selected blocks of a prefix of the requested range, ascending. Blocks that fail a checksum
 /// appear as `Corrupt`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanResult {
     pub extents: Vec<Extent>,
+    /// The other retained versions that the mode selects. `Contents` and `Snapshot` select none.
+    pub older_versions: OlderVersions,
     /// The end of the prefix: above the requested start, and equal to the requested end when no
     /// selected block remains.
     pub next_block: u64,
@@ -87,6 +92,11 @@ pub enum StoreEvent {
         replica: ReplicaId,
         volume: VolumeId,
         blocks: Range<u64>,
+    },
+    /// `find_damaged_snapshot_blocks` has further blocks.
+    SnapshotsDamaged {
+        replica: ReplicaId,
+        volume: VolumeId,
     },
     /// The replica cannot be written (a failed write or flush) or is damaged. Its later records are
     /// ignored, and its outstanding reads and scans may never finish. `get_state` still returns every
@@ -153,6 +163,13 @@ pub trait ReplicaStore {
     /// that checksum.
     fn has_weak_checksums(&self, replica: ReplicaId) -> bool;
 
+    /// Returns the first blocks from `first_block` on of which an older version is lost, corrupt or unreadable, until
+    /// `Record::InstallOlderVersions` repairs them. Only a loss lasts across restarts.
+    fn find_damaged_snapshot_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>>;
+
+    /// Returns, as of the last writeback, the space of the versions whose newest snapshot is `snapshot`.
+    fn get_snapshot_bytes(&self, replica: ReplicaId, snapshot: SequenceNumber) -> u64;
+
     /// Returns a part of `blocks` outside which every committed block is zeros. It reads nothing from the disk, so that
     /// part may have zeros too.
     fn find_nonzero_blocks(&self, replica: ReplicaId, blocks: Range<u64>) -> Range<u64>;
@@ -172,7 +189,7 @@ pub trait ReplicaStore {
     fn start_read(&mut self, tag: u64, replica: ReplicaId, blocks: Range<u64>);
 
     /// Scans committed blocks. One result covers at most `max_bytes` of block
-    /// data (at least one block) and a bounded amount of metadata.
+    /// data (at least one block, with all its versions) and a bounded amount of metadata.
     fn start_scan(
         &mut self,
         tag: u64,

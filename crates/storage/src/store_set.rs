@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use voldrain_types::{DiskKey, ReplicaId, VolumeId};
+use voldrain_types::{DiskKey, ReplicaId, SequenceNumber, VolumeId};
 
 use crate::{DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent, Urgency};
 
@@ -99,6 +99,14 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
 
     fn has_weak_checksums(&self, replica: ReplicaId) -> bool {
         self.get_store(replica).has_weak_checksums(replica)
+    }
+
+    fn find_damaged_snapshot_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>> {
+        self.get_store(replica).find_damaged_snapshot_blocks(replica, first_block)
+    }
+
+    fn get_snapshot_bytes(&self, replica: ReplicaId, snapshot: SequenceNumber) -> u64 {
+        self.get_store(replica).get_snapshot_bytes(replica, snapshot)
     }
 
     fn find_nonzero_blocks(&self, replica: ReplicaId, blocks: Range<u64>) -> Range<u64> {

@@ -56,15 +56,15 @@ pub struct Gap {
     pub after: u64,
 }
 
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub struct Entry {
     #[prost(message, required, tag = "1")]
     pub position: Position,
-    #[prost(oneof = "Operation", tags = "2, 3, 4")]
+    #[prost(oneof = "Operation", tags = "2, 3, 4, 220, 221")]
     pub operation: Option<Operation>,
 }
 
-#[derive(Clone, Copy, PartialEq, Oneof)]
+#[derive(Clone, PartialEq, Oneof)]
 pub enum Operation {
     #[prost(message, tag = "2")]
     StartEpoch(Empty),
@@ -72,9 +72,29 @@ pub enum Operation {
     Write(Span),
     #[prost(message, tag = "4")]
     Zero(Span),
+    #[prost(message, tag = "220")]
+    CreateSnapshot(Box<Snapshot>),
+    #[prost(uint64, tag = "221")]
+    DeleteSnapshot(u64),
 }
 
-#[derive(Clone, Copy, PartialEq, Message)]
+#[derive(Clone, PartialEq, Message)]
+pub struct Snapshot {
+    #[prost(uint64, tag = "1")]
+    pub sequence: u64,
+    #[prost(fixed64, tag = "2")]
+    pub uuid_high_bits: u64,
+    #[prost(fixed64, tag = "3")]
+    pub uuid_low_bits: u64,
+    #[prost(string, tag = "4")]
+    pub name: String,
+    #[prost(uint64, tag = "5")]
+    pub created_at_ms: u64,
+    #[prost(uint64, tag = "6")]
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, PartialEq, Message)]
 pub struct Append {
     #[prost(message, required, tag = "1")]
     pub entry: Entry,
@@ -90,6 +110,8 @@ pub struct Skip {
     pub delta_start: Option<Position>,
     #[prost(message, repeated, tag = "3")]
     pub epoch_ends: Vec<Position>,
+    #[prost(message, repeated, tag = "220")]
+    pub snapshots: Vec<Snapshot>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -123,6 +145,16 @@ pub struct Install {
 }
 
 #[derive(Clone, PartialEq, Message)]
+pub struct InstallOlderVersions {
+    #[prost(message, repeated, tag = "1")]
+    pub extents: Vec<Extent>,
+    #[prost(message, repeated, tag = "2")]
+    pub lost_blocks: Vec<Span>,
+    #[prost(message, required, tag = "3")]
+    pub repaired_blocks: Span,
+}
+
+#[derive(Clone, PartialEq, Message)]
 pub struct LogRecord {
     #[prost(uint64, tag = "1")]
     pub replica: u64,
@@ -132,7 +164,7 @@ pub struct LogRecord {
     /// The addresses of the data, if it bypassed the log. Otherwise it is the frame's next data.
     #[prost(message, repeated, tag = "3")]
     pub runs: Vec<Span>,
-    #[prost(oneof = "Action", tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 90")]
+    #[prost(oneof = "Action", tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 90, 220, 221, 222")]
     pub action: Option<Action>,
 }
 
@@ -166,6 +198,13 @@ pub enum Action {
     ImportState(Box<Replica>),
     #[prost(message, tag = "90")]
     SetComparisonEpoch(OptionalEpoch),
+    /// For a skip with `snapshots`, which a release before 0.5.0 would drop.
+    #[prost(message, tag = "220")]
+    SkipWithSnapshots(Skip),
+    #[prost(message, tag = "221")]
+    InstallOlderVersions(InstallOlderVersions),
+    #[prost(uint64, tag = "222")]
+    ReleaseSnapshot(u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -225,6 +264,12 @@ pub struct Replica {
     pub deferred_changes: Vec<DeferredChange>,
     #[prost(message, optional, tag = "92")]
     pub salvage_bounds: Option<SalvageBounds>,
+    #[prost(message, repeated, tag = "220")]
+    pub snapshots: Vec<Snapshot>,
+    #[prost(uint64, repeated, tag = "221")]
+    pub released_snapshots: Vec<u64>,
+    #[prost(message, repeated, tag = "222")]
+    pub lost_snapshot_blocks: Vec<Span>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -235,7 +280,7 @@ pub struct SalvageBounds {
     pub max_stamp: u64,
 }
 
-/// A committed change that the map lacks, because its page was unreadable.
+/// A committed change that the map lacks, because its page was unreadable or its writeback takes several checkpoints.
 #[derive(Clone, PartialEq, Message)]
 pub struct DeferredChange {
     #[prost(message, required, tag = "1")]
@@ -250,6 +295,9 @@ pub struct DeferredChange {
     pub checksums: Bytes,
     #[prost(oneof = "DeferredContent", tags = "6, 7, 8")]
     pub content: Option<DeferredContent>,
+    /// The snapshot of the map, unless that is the live map.
+    #[prost(uint64, optional, tag = "220")]
+    pub snapshot: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Oneof)]
@@ -270,6 +318,14 @@ pub struct PutMap {
     pub replica: Option<Box<Replica>>,
     #[prost(uint32, repeated, tag = "2")]
     pub containers: Vec<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct PutSnapshotMap {
+    #[prost(uint64, tag = "1")]
+    pub live_map: u64,
+    #[prost(uint64, tag = "2")]
+    pub sequence: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -374,7 +430,7 @@ pub struct CatalogEntry {
     /// The map that the first four kinds of change apply to.
     #[prost(uint64, tag = "1")]
     pub map: u64,
-    #[prost(oneof = "CatalogChange", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 90")]
+    #[prost(oneof = "CatalogChange", tags = "2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 90, 220, 221")]
     pub change: Option<CatalogChange>,
 }
 
@@ -409,6 +465,11 @@ pub enum CatalogChange {
     /// For a replica with `deferred_changes`, which a release before 0.4.0 would drop.
     #[prost(message, tag = "90")]
     PutDeferredMap(PutMap),
+    /// For a replica with snapshots, which a release before 0.5.0 would drop.
+    #[prost(message, tag = "220")]
+    PutMapWithSnapshots(PutMap),
+    #[prost(message, tag = "221")]
+    PutSnapshotMap(PutSnapshotMap),
 }
 
 pub fn append_message(message: &impl Message, descriptor: &mut Vec<u8>) {

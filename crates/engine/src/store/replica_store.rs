@@ -2,18 +2,26 @@
 
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use voldrain_storage::{
     DiskActivity, LogIndex, Record, ReplicaState, ReplicaStore, ScanMode, StoreEvent, UNKNOWN_VOLUME, Urgency,
 };
-use voldrain_types::{DiskKey, ReplicaId, VolumeId};
+use voldrain_types::{DiskKey, ReplicaId, SequenceNumber, VolumeId};
 
 use super::{Lifecycle, Store};
 use crate::admission::log_action;
 use crate::discards::find_nonzero_blocks;
 use crate::disk_probe::DiskProbe;
+use crate::format::BLOCK_BYTES;
 use crate::query::QueryKind;
 use crate::record::{Action, DataSource, align_record_data, validate_record};
 use crate::replica::Health;
+
+/// Returns the first of `blocks` from `first_block` on.
+fn find_first_range(blocks: &RangeSet<u64>, first_block: u64) -> Option<Range<u64>> {
+    let range = blocks.overlapping(first_block..u64::MAX).next().filter(|_| first_block < u64::MAX)?;
+    Some(range.start.max(first_block)..range.end)
+}
 
 impl ReplicaStore for Store {
     fn list_replicas(&self) -> Vec<ReplicaId> {
@@ -30,10 +38,20 @@ impl ReplicaStore for Store {
     }
 
     fn find_lost_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>> {
-        let lost_blocks = &self.context.replicas.get_replica(replica)?.lost_blocks;
-        let blocks =
-            lost_blocks.overlapping(first_block..u64::MAX).next().filter(|_| first_block < u64::MAX)?;
-        Some(blocks.start.max(first_block)..blocks.end)
+        find_first_range(&self.context.replicas.get_replica(replica)?.lost_blocks, first_block)
+    }
+
+    fn find_damaged_snapshot_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>> {
+        let snapshots = &self.context.replicas.get_replica(replica)?.snapshots;
+        let ranges = [&snapshots.lost_blocks, &snapshots.unreadable_blocks]
+            .map(|blocks| find_first_range(blocks, first_block));
+        ranges.into_iter().flatten().min_by_key(|blocks| blocks.start)
+    }
+
+    fn get_snapshot_bytes(&self, replica: ReplicaId, snapshot: SequenceNumber) -> u64 {
+        let (maps, replica) = (&self.context.tree.maps, self.context.replicas.get_replica(replica));
+        let map = replica.and_then(|replica| maps[&replica.map].snapshot_maps.get(&snapshot));
+        map.map_or(0, |id| maps[id].get_block_count() * BLOCK_BYTES)
     }
 
     fn has_weak_checksums(&self, replica: ReplicaId) -> bool {
@@ -96,6 +114,11 @@ impl ReplicaStore for Store {
             if progress.is_none() && source.is_some() {
                 self.page_repairs.note_copy(replica, extents);
             }
+        }
+        if let Record::InstallOlderVersions { versions, .. } = &record {
+            let data_bytes = versions.extents.iter().map(|extent| extent.get_data_length() as u64).sum();
+            io.disk.charge_optional_work(io.now, data_bytes);
+            self.is_copy_paced = true;
         }
         align_record_data(&mut record, &io.pool);
         self.submit_action(replica, Action::Apply(record))

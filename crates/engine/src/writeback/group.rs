@@ -1,14 +1,15 @@
 //! Stores the new entry of a region in its group: in the catalog, or in a new group page.
 
 use bytes::Bytes;
-use voldrain_types::BLOCK_SIZE;
+use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
+use super::displacement::Displacement;
 use crate::cache::PageKind;
 use crate::context::Context;
 use crate::format::messages::CatalogChange;
 use crate::format::pages::Region;
-use crate::format::{GROUP_BLOCKS, GROUP_REGIONS, get_unit_blocks};
-use crate::map::{Group, GroupBase, MapId};
+use crate::format::{GROUP_BLOCKS, GROUP_REGIONS, REGION_BLOCKS, get_unit_blocks};
+use crate::map::{Group, GroupBase, MAX_OLD_PENDING_REGIONS, MapId};
 
 /// Replaces `old_entry` of `region` with `entry`. `group_page` is `None` if the group has no page or has lost it.
 pub fn store_region(
@@ -17,6 +18,7 @@ pub fn store_region(
     region: u64,
     (old_entry, entry): (Region, Region),
     group_page: Option<Bytes>,
+    displacement: &mut Displacement,
 ) {
     let (index, map) = (region / GROUP_REGIONS, context.tree.get_map_mut(map_id));
     map.frozen_changes.release_page();
@@ -31,13 +33,25 @@ pub fn store_region(
         group.block_count -= old_entry.get_allocated_block_count() as u32;
     });
     let group = group.expect("the group exists or was just inserted");
-    let max_pending_count = context.config.max_pending_regions;
+    let mut max_pending_count = context.config.max_pending_regions;
+    if displacement.is_old_snapshot_map() {
+        max_pending_count = max_pending_count.min(MAX_OLD_PENDING_REGIONS);
+    }
+    let has_lost_snapshot_page =
+        displacement.is_snapshot_map() && group.get_page_address().is_some() && group_page.is_none();
     let has_excess_regions = group.pending_regions.len() > max_pending_count;
-    if is_group_finished && (has_excess_regions || group.block_count == 0) {
+    let needs_new_base = has_excess_regions || has_lost_snapshot_page;
+    if is_group_finished && (needs_new_base || group.block_count == 0) {
         // The new group also covers the earlier regions of this checkpoint that got no catalog entry.
-        let regions = group.list_regions(group_page.as_deref());
+        let mut regions = group.list_regions(group_page.as_deref());
+        for (region, entry) in get_unit_blocks(index, GROUP_REGIONS).zip(&mut regions) {
+            if displacement.is_snapshot_map() && matches!(entry, Region::Unreadable { .. }) {
+                *entry = Region::Zeros { stamp: SequenceNumber(0) };
+                displacement.add_lost_blocks(get_unit_blocks(region, REGION_BLOCKS));
+            }
+        }
         let pageless_group = Group::from_regions(&regions, max_pending_count);
-        if has_excess_regions || pageless_group.is_some() {
+        if needs_new_base || pageless_group.is_some() {
             let old_group = Group { pending_regions: Vec::new(), ..*group };
             let new_group = pageless_group.unwrap_or_else(|| write_group_page(context, map_id, &regions));
             return replace_group(context, map_id, index, &old_group, new_group);
@@ -53,7 +67,7 @@ fn write_group_page(context: &mut Context, map: MapId, regions: &[Region]) -> Gr
     let mut page = context.devices.io.pool.allocate(BLOCK_SIZE);
     regions.iter().enumerate().for_each(|(index, entry)| entry.write_to(&mut page, index));
     let pointer = context.devices.write_page(PageKind::Group, page);
-    context.tree.get_map_mut(map).containers.insert(context.devices.containers.get_index(pointer.address));
+    context.tree.add_container(map, context.devices.containers.get_index(pointer.address));
     Group::new_with_base(GroupBase::Page(pointer), regions)
 }
 

@@ -1,9 +1,12 @@
 //! Applies changes to the leaf of one region.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use voldrain_disk_io::Buffer;
 use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
+use super::displacement::Displacement;
 use crate::cache::PageKind;
 use crate::changes::{Change, Content, get_checksum};
 use crate::context::Context;
@@ -26,11 +29,13 @@ pub struct LeafBuilder {
     /// Blocks that need addresses, each with its index, stamp and checksum.
     new_blocks: Vec<(usize, SequenceNumber, u32)>,
     new_data: Vec<Bytes>,
+    /// Whether the leaf must be written. It need not be if every change was older than its block.
+    pub is_changed: bool,
 }
 
 impl LeafBuilder {
     pub fn new(context: &Context, map: MapId, old_entry: Region, old_leaf: Option<Bytes>) -> Self {
-        let mut page = context.devices.io.pool.allocate(BLOCK_SIZE);
+        let (mut page, is_changed) = (context.devices.io.pool.allocate(BLOCK_SIZE), old_leaf.is_none());
         let fill_page = |page: &mut [u8], entry: BlockEntry| {
             (0..REGION_BLOCKS as usize).for_each(|index| entry.write_to(page, index))
         };
@@ -54,19 +59,51 @@ impl LeafBuilder {
             max_lost_stamp: old_entry.get_max_stamp(),
             new_blocks: Vec::new(),
             new_data: Vec::new(),
+            is_changed,
         }
     }
 
-    pub fn apply_change(&mut self, context: &mut Context, change: Change) {
-        let stamp = change.stamp;
+    /// Removes the entries whose stamps are lost, and returns whether there were any. A snapshot map keeps none, because
+    /// no copy could tell that such a block has no version there.
+    pub fn remove_lost_entries(&mut self) -> bool {
+        let indexes = (0..REGION_BLOCKS as usize)
+            .filter(|index| BlockEntry::read_from(&self.page, *index) == BlockEntry::UNREADABLE);
+        let (indexes, entry) =
+            (Vec::from_iter(indexes), BlockEntry { stamp: SequenceNumber(0), content: BlockContent::Zeros });
+        indexes.iter().for_each(|index| entry.write_to(&mut self.page, *index));
+        self.is_changed |= !indexes.is_empty();
+        !indexes.is_empty()
+    }
+
+    pub fn apply_change(&mut self, context: &mut Context, change: Change, displacement: &mut Displacement) {
+        let (stamp, destination) = (change.stamp, displacement.find_destination(&change));
         let checkpointed = context.tree.maps[&self.map].get_checkpointed_sequence();
         let replaces_lost_stamp = change.replaces_lost_stamp(self.max_lost_stamp.min(checkpointed));
+        self.is_changed |= stamp.0 == 0;
+        // The blocks that keep their entries, with the stamps of those.
+        let mut kept_runs: Vec<(Range<u64>, SequenceNumber)> = Vec::new();
         for (offset, block) in (0..).zip(change.blocks.clone()) {
             let index = (block % REGION_BLOCKS) as usize;
             let old = BlockEntry::read_from(&self.page, index);
-            if !change.replaces_stamp(old.stamp) || (old == BlockEntry::UNREADABLE && !replaces_lost_stamp) {
-                change.slice_blocks(block..block + 1).discard(&mut context.tree.freed);
+            let is_lost = old == BlockEntry::UNREADABLE;
+            let is_kept = !change.replaces_stamp(old.stamp) || (is_lost && !replaces_lost_stamp);
+            if is_lost && (is_kept || destination.is_some()) {
+                displacement.add_lost_blocks(block..block + 1);
+            }
+            if is_kept {
+                match kept_runs.last_mut() {
+                    Some((blocks, kept_stamp)) if (blocks.end, *kept_stamp) == (block, old.stamp) => {
+                        blocks.end += 1
+                    }
+                    _ => kept_runs.push((block..block + 1, old.stamp)),
+                }
                 continue;
+            }
+            self.is_changed = true;
+            let mut old_address = old.get_address();
+            if let Some(snapshot) = destination.filter(|snapshot| old.stamp.0 > 0 && old.stamp <= *snapshot) {
+                displacement.add_entry(block, old, snapshot);
+                old_address = None;
             }
             let content = match &change.content {
                 Content::Zeros => BlockContent::Zeros,
@@ -83,29 +120,38 @@ impl LeafBuilder {
                 Content::Logged(data) => {
                     let data = data.slice(offset as usize * BLOCK_SIZE..(offset as usize + 1) * BLOCK_SIZE);
                     let checksum = compute_data_checksum(&data);
-                    if get_length(&change.blocks) <= MAX_CACHED_WRITE_BLOCKS {
+                    if get_length(&change.blocks) <= MAX_CACHED_WRITE_BLOCKS
+                        && !displacement.is_snapshot_map()
+                    {
                         context.devices.cache.insert_block(self.map, block, stamp, checksum, &data);
                     }
-                    let Some(address) = old.get_address() else {
+                    // A snapshot map's block may have a write of this checkpoint in flight.
+                    if let Some(address) = old_address.take_if(|_| !displacement.is_snapshot_map()) {
+                        context.devices.write_block(address, data);
+                        BlockContent::Stored { address, checksum }
+                    } else {
                         self.new_blocks.push((index, stamp, checksum));
                         self.new_data.push(data);
-                        continue;
-                    };
-                    context.devices.write_block(address, data);
-                    BlockContent::Stored { address, checksum }
+                        // `write_leaf` replaces it.
+                        BlockContent::Zeros
+                    }
                 }
             };
             let entry = BlockEntry { stamp, content };
-            if let Some(address) = old.get_address().filter(|address| Some(*address) != entry.get_address()) {
+            if let Some(address) = old_address.filter(|address| Some(*address) != entry.get_address()) {
                 context.tree.free_later(address..address + 1);
             }
             entry.write_to(&mut self.page, index);
         }
+        kept_runs
+            .into_iter()
+            .for_each(|(blocks, stamp)| displacement.add_version(change.slice_blocks(blocks), stamp));
     }
 
     /// Writes the new blocks and the leaf, and returns the region's entry.
     pub fn write_leaf(mut self, context: &mut Context) -> Region {
-        let (devices, map) = (&mut context.devices, context.tree.get_map_mut(self.map));
+        let live_map = context.tree.locate_map(self.map).0;
+        let (devices, map) = (&mut context.devices, context.tree.get_map_mut(live_map));
         for (address, (index, stamp, checksum)) in
             devices.write_new_blocks(self.new_data).into_iter().zip(self.new_blocks)
         {

@@ -113,6 +113,7 @@ fn one_scan_finds_the_only_change_in_a_large_replica_with_three_reads() {
     assert_eq!(
         result,
         ScanResult {
+            older_versions: OlderVersions::default(),
             extents,
             next_block: ALL_BLOCKS.end,
             has_read_error: false,
@@ -218,6 +219,8 @@ fn imported_state_survives_a_crash() {
     let (disk, mut store) = create_store(1);
     let get_position = |sequence| Position { epoch: Epoch(3), sequence: SequenceNumber(sequence) };
     let state = ReplicaState {
+        snapshots: vec![build_snapshot(SequenceNumber(2))],
+        released_snapshots: vec![SequenceNumber(2)],
         volume: VolumeId(1),
         fenced_epoch: Epoch(4),
         committed: get_position(20),

@@ -531,7 +531,10 @@ fn entry_of_a_replica_whose_creation_is_in_a_corrupt_log_frame_is_kept_for_a_sal
 fn list_delta_gaps_after_hole(lost_block: u64) -> Vec<Gap> {
     let (disk, mut store) = create_store(1);
     let to = voldrain_types::Position { epoch: voldrain_types::Epoch(1), sequence: SequenceNumber(9) };
-    store.submit_record(REPLICA, Record::Skip { to, delta_start: Some(to), lineage: Default::default() });
+    store.submit_record(
+        REPLICA,
+        Record::Skip { to, delta_start: Some(to), lineage: Default::default(), snapshots: Vec::new() },
+    );
     store.run_requests();
     commit_write(&mut store, REPLICA, 0, 1);
     store.run_requests();

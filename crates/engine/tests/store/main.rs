@@ -11,6 +11,7 @@ mod real_files;
 mod scheduling;
 mod simulation;
 mod slow_disk;
+mod snapshots;
 mod space;
 mod support;
 mod unreadable_pages;

@@ -34,6 +34,8 @@ pub type Version = (u64, Value);
 pub struct ModelReplica {
     pub state: ReplicaState,
     pub blocks: BTreeMap<u64, Version>,
+    /// The versions that only snapshots keep, by block and stamp.
+    pub older_versions: BTreeMap<(u64, u64), Value>,
 }
 
 pub fn list_tracked_blocks() -> impl Iterator<Item = u64> {
@@ -61,10 +63,19 @@ pub fn find_version(extents: &[Extent], block: u64) -> Option<Version> {
     extents.iter().find(|extent| extent.blocks.contains(&block)).map(|extent| get_version(extent, block))
 }
 
+/// Returns the versions of `block` in `extents`, ascending.
+pub fn find_versions(extents: &[Extent], block: u64) -> Vec<Version> {
+    let extents = extents.iter().filter(|extent| extent.blocks.contains(&block));
+    let mut versions = Vec::from_iter(extents.map(|extent| get_version(extent, block)));
+    versions.sort_by_key(|(stamp, _)| *stamp);
+    assert!(versions.is_sorted_by(|first, second| first.0 < second.0), "block {block} has {versions:?}");
+    versions
+}
+
 impl ModelReplica {
     pub fn new(volume: VolumeId) -> Self {
         let blocks = list_tracked_blocks().map(|block| (block, (0, Value::Pattern(0)))).collect();
-        Self { state: ReplicaState { volume, ..Default::default() }, blocks }
+        Self { state: ReplicaState { volume, ..Default::default() }, blocks, older_versions: BTreeMap::new() }
     }
 
     pub fn read_from(store: &mut Store, replica: ReplicaId) -> Option<Self> {
@@ -79,7 +90,59 @@ impl ModelReplica {
         }
         let blocks =
             list_tracked_blocks().map(|block| (block, find_version(&extents, block).unwrap())).collect();
-        Some(Self { state, blocks })
+        let older_extents = scan_older_versions(store, replica, select_changes_after(0));
+        assert_eq!(older_extents.lost_blocks, []);
+        let older_versions = list_tracked_blocks().flat_map(|block| {
+            find_versions(&older_extents.extents, block)
+                .into_iter()
+                .map(move |(stamp, value)| ((block, stamp), value))
+        });
+        let model = Self { state, blocks, older_versions: older_versions.collect() };
+        for sequence in model.state.list_retained_snapshots() {
+            let extents =
+                scan_all_blocks(store, replica, ScanMode::Snapshot { sequence, after: SequenceNumber(0) });
+            for block in list_tracked_blocks() {
+                assert_eq!(find_version(&extents, block), model.find_snapshot_version(block, sequence, 0));
+            }
+        }
+        Some(model)
+    }
+
+    /// Returns the older versions of `block` whose stamps are above `after`, ascending.
+    pub fn list_older_versions(&self, block: u64, after: u64) -> Vec<Version> {
+        let versions = self.older_versions.range((block, after + 1)..=(block, u64::MAX));
+        versions.map(|((_, stamp), value)| (*stamp, *value)).collect()
+    }
+
+    /// Returns what `ScanMode::Snapshot` must select of `block`.
+    pub fn find_snapshot_version(&self, block: u64, sequence: SequenceNumber, after: u64) -> Option<Version> {
+        if self.state.list_retained_snapshots().all(|retained| retained != sequence) {
+            return Some((0, Value::Corrupt));
+        }
+        let mut versions = self.list_older_versions(block, after).into_iter().chain([self.blocks[&block]]);
+        versions.rfind(|(stamp, _)| (after + 1..=sequence.0).contains(stamp))
+    }
+
+    pub fn has_stamp(&self, blocks: Range<u64>, stamp: u64) -> bool {
+        let mut versions = self.blocks.range(blocks);
+        versions
+            .any(|(block, latest)| latest.0 == stamp || self.older_versions.contains_key(&(*block, stamp)))
+    }
+
+    /// Keeps the older versions that are the latest ones at a retained snapshot.
+    fn remove_unretained_versions(&mut self) {
+        let mut retained = BTreeMap::new();
+        for (sequence, block) in self
+            .state
+            .list_retained_snapshots()
+            .flat_map(|sequence| list_tracked_blocks().map(move |block| (sequence, block)))
+        {
+            let version = self
+                .find_snapshot_version(block, sequence, 0)
+                .filter(|version| version.0 < self.blocks[&block].0);
+            retained.extend(version.map(|(stamp, value)| ((block, stamp), value)));
+        }
+        self.older_versions = retained;
     }
 
     /// Makes `CopySource::covered_through` true: it ends before any write that is later than its copied block.
@@ -100,17 +163,25 @@ impl ModelReplica {
                     Operation::Write { first_block, data } => get_value(data, block - first_block),
                     _ => Value::Pattern(0),
                 };
+                self.older_versions.insert((*block, version.0), version.1);
                 *version = (entry.position.sequence.0, value);
             }
         });
-        let Record::Install { extents, .. } = record else { return };
+        let extents = match record {
+            Record::Install { extents, .. } => &extents[..],
+            Record::InstallOlderVersions { versions, .. } => &versions.extents,
+            _ => &[],
+        };
         for extent in extents {
             for (block, version) in self.blocks.range_mut(extent.blocks.clone()) {
+                let mut copy = get_version(extent, *block);
                 if extent.stamp.0 >= version.0 + u64::from(extent.content == ExtentContent::Corrupt) {
-                    *version = get_version(extent, *block);
+                    std::mem::swap(version, &mut copy);
                 }
+                self.older_versions.insert((*block, copy.0), copy.1);
             }
         }
+        self.remove_unretained_versions();
     }
 }
 
@@ -164,6 +235,7 @@ pub fn generate_record(random: &mut SmallRng, state: &ReplicaState) -> Record {
             lineage: Lineage { epoch_ends: vec![state.committed] },
             to: get_position(last + 3),
             delta_start: random.random::<bool>().then(|| get_position(last + 1)),
+            snapshots: Vec::new(),
         },
         3..7 => Record::Commit(sequence),
         7..10 => {
@@ -190,4 +262,47 @@ pub fn generate_record(random: &mut SmallRng, state: &ReplicaState) -> Record {
             append(Operation::Write { first_block: blocks.start, data: generate_data(random, &blocks) })
         }
     }
+}
+
+/// Like `generate_record`, but with snapshots. As in replication, no copy is ahead of the log, and one write has one
+/// content.
+pub fn generate_snapshot_record(random: &mut SmallRng, model: &ModelReplica) -> Record {
+    let state = &model.state;
+    let (committed, next) = (state.committed.sequence, state.get_last_position().sequence.next());
+    let append = |operation| Record::Append {
+        entry: Entry { position: Position { epoch: Epoch(1), sequence: next }, operation },
+        committed: SequenceNumber(next.0 - next.0 % 2),
+    };
+    let snapshot = state.snapshots.choose(random).map(|snapshot| snapshot.sequence);
+    let mut record = match (random.random_range(0..40), snapshot) {
+        (0..4, _) if state.snapshots.len() < 5 => {
+            append(Operation::CreateSnapshot(Box::new(build_snapshot(next))))
+        }
+        (4..6, Some(snapshot)) => append(Operation::DeleteSnapshot(snapshot)),
+        (6, Some(snapshot)) => Record::ReleaseSnapshot(snapshot),
+        _ => generate_record(random, state),
+    };
+    match &mut record {
+        Record::Skip { to, snapshots, .. } => {
+            snapshots.extend(state.snapshots.iter().filter(|_| random.random_ratio(7, 8)).cloned());
+            snapshots
+                .extend(random.random::<bool>().then(|| build_snapshot(SequenceNumber(to.sequence.0 - 1))));
+        }
+        Record::Install { extents, .. } => {
+            let mut stamps = Vec::new();
+            extents.retain_mut(|extent| {
+                extent.stamp = SequenceNumber(committed.0.saturating_sub(random.random_range(0..30)));
+                let is_new = !model.has_stamp(extent.blocks.clone(), extent.stamp.0)
+                    && !stamps.contains(&extent.stamp);
+                stamps.push(extent.stamp);
+                is_new && extent.stamp.0 > 0
+            });
+            if random.random() {
+                let versions = OlderVersions { extents: std::mem::take(extents), lost_blocks: Vec::new() };
+                return Record::InstallOlderVersions { versions, repaired_blocks: 0..0 };
+            }
+        }
+        _ => {}
+    }
+    record
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use voldrain_disk_io::{Access, AccessKind, Fault, IoQueue, MemoryDisk, MemoryQueue};
 use voldrain_engine::{Disk, Store, StoreConfig, StoreError};
@@ -26,17 +27,25 @@ struct History {
     durable_index: LogIndex,
     /// The index and the committed number of each `Append` and `Commit`.
     commits: BTreeMap<LogIndex, SequenceNumber>,
+    /// The snapshot of each `ReleaseSnapshot`.
+    releases: Vec<SequenceNumber>,
 }
 
 impl History {
     /// Whether `recovered` is `states[position]` with the commit of one of the `Append`s and `Commit`s that follow it
-    /// without another record. A full disk logs that early, for the entries that the state has.
+    /// without another record. A full disk logs that early, for the entries that the state has, and any release.
     fn matches_early_commit(&self, position: usize, recovered: &Option<ModelReplica>) -> bool {
         let (Some(model), Some(recovered)) = (&self.states[position].2, recovered) else { return false };
         let commits = self.states[position + 1..].iter().map_while(|(index, ..)| self.commits.get(index));
         let (mut model, sequence) = (model.clone(), recovered.state.committed.sequence);
+        let has_commit = commits.max() >= Some(&sequence) || sequence == model.state.committed.sequence;
         model.apply_record(&Record::Commit(sequence));
-        commits.max() >= Some(&sequence) && model == *recovered
+        for snapshot in
+            recovered.state.released_snapshots.iter().filter(|snapshot| self.releases.contains(snapshot))
+        {
+            model.apply_record(&Record::ReleaseSnapshot(*snapshot));
+        }
+        has_commit && model == *recovered
     }
 }
 
@@ -45,6 +54,8 @@ struct Query {
     blocks: Range<u64>,
     /// The `after` of a scan.
     after: u64,
+    /// The snapshot that a scan reads.
+    snapshot: Option<SequenceNumber>,
     history_index: usize,
 }
 
@@ -78,6 +89,9 @@ struct Simulation {
     /// The replicas that ignore records until they are deleted.
     failed_replicas: Vec<ReplicaId>,
     omitted_flush: Option<OmittedFlush>,
+    has_snapshots: bool,
+    /// The older versions and the versions of snapshots that scans have returned.
+    checked_version_count: u64,
 }
 
 fn omit_flush(disk: &MemoryDisk, omitted_flush: Option<OmittedFlush>, is_opening: bool) {
@@ -114,6 +128,7 @@ fn create_histories(replicas: impl Iterator<Item = Option<ModelReplica>>) -> Vec
             states: vec![(LogIndex(0), false, replica)],
             durable_index: LogIndex(0),
             commits: BTreeMap::new(),
+            releases: Vec::new(),
         })
         .collect()
 }
@@ -149,7 +164,13 @@ impl Simulation {
             has_read_fault: false,
             failed_replicas: Vec::new(),
             omitted_flush,
+            has_snapshots: false,
+            checked_version_count: 0,
         }
+    }
+
+    fn new_with_snapshots(seed: u64) -> Self {
+        Self { has_snapshots: true, ..Self::new(seed, None) }
     }
 
     fn generate_number(&mut self) -> u64 {
@@ -179,7 +200,13 @@ impl Simulation {
             }
             Some(_) if self.failed_replicas.contains(&replica) => return self.last_index.0 -= 1,
             Some(model) => {
-                let mut record = generate_record(&mut self.random, &model.state);
+                let mut record = match self.has_snapshots {
+                    true => generate_snapshot_record(&mut self.random, model),
+                    false => generate_record(&mut self.random, &model.state),
+                };
+                if let Record::ReleaseSnapshot(snapshot) = record {
+                    self.histories[replica.0 as usize].releases.push(snapshot);
+                }
                 model.limit_source_coverage(&mut record);
                 model.apply_record(&record);
                 is_awaited = !matches!(record, Record::Commit(_));
@@ -206,6 +233,9 @@ impl Simulation {
     fn start_query(&mut self, replica: ReplicaId) {
         let Some(state) = self.store.get_state(replica) else { return };
         let after = state.committed.sequence.0.saturating_sub(self.random.random_range(0..20));
+        let snapshot = state.snapshots.choose(&mut self.random).map(|snapshot| snapshot.sequence);
+        let snapshot = snapshot.filter(|_| self.random.random());
+        let after = if self.has_snapshots && self.random.random() { 0 } else { after };
         let (tag, is_read) = (self.generate_number(), self.random.random());
         self.check_nonzero_blocks(replica);
         let blocks =
@@ -217,13 +247,16 @@ impl Simulation {
                 tag,
                 replica,
                 blocks.clone(),
-                select_changes_after(after),
+                snapshot.map_or(select_changes_after(after), |sequence| ScanMode::Snapshot {
+                    sequence,
+                    after: SequenceNumber(after),
+                }),
                 3 * BLOCK_SIZE,
                 Urgency::Normal,
             );
         }
         let history_index = self.histories[replica.0 as usize].states.len() - 1;
-        self.queries.insert(tag, Query { replica, blocks, after, history_index });
+        self.queries.insert(tag, Query { replica, blocks, after, snapshot, history_index });
     }
 
     /// Asserts that `block` had a version that satisfies `is_match` while `query` was outstanding.
@@ -234,9 +267,36 @@ impl Simulation {
         assert!(versions.iter().copied().any(is_match), "block {block} is none of {versions:?}");
     }
 
+    /// Asserts that the replica had the versions of `block` in `result` at one time while `query` was outstanding.
+    fn assert_scanned_versions(&mut self, query: &Query, block: u64, result: &ScanResult) {
+        let (found, older) =
+            (find_version(&result.extents, block), find_versions(&result.older_versions.extents, block));
+        let is_lost = result.older_versions.lost_blocks.iter().any(|blocks| blocks.contains(&block));
+        if self.has_read_fault
+            && (is_lost || found.iter().chain(&older).any(|version| version.1 == Value::Corrupt))
+        {
+            return;
+        }
+        assert!(!is_lost, "block {block} has lost a version");
+        let states = &self.histories[query.replica.0 as usize].states[query.history_index..];
+        let expected =
+            Vec::from_iter(states.iter().flat_map(|(.., model)| model).map(|model| match query.snapshot {
+                Some(sequence) => (model.find_snapshot_version(block, sequence, query.after), Vec::new()),
+                None => (
+                    Some(model.blocks[&block]).filter(|version| version.0 > query.after),
+                    model.list_older_versions(block, query.after),
+                ),
+            }));
+        self.checked_version_count += older.len() as u64 + u64::from(query.snapshot.and(found).is_some());
+        let actual = (found, older);
+        assert!(expected.contains(&actual), "block {block} has {actual:?}, which is none of {expected:?}");
+    }
+
     fn check_event(&mut self, event: StoreEvent) {
         match event {
             StoreEvent::BlocksUnreadable { .. } => assert!(self.has_io_fault),
+            // Copies install corrupt versions.
+            StoreEvent::SnapshotsDamaged { .. } => assert!(self.has_snapshots),
             StoreEvent::ReplicaDurable { replica, index, .. } => {
                 let history = &mut self.histories[replica.0 as usize];
                 assert!(index > history.durable_index);
@@ -264,17 +324,18 @@ impl Simulation {
             StoreEvent::ScanFinished { tag, result } => {
                 let Some(query) = self.queries.remove(&tag) else { return };
                 assert!(query.blocks.start < result.next_block && result.next_block <= query.blocks.end);
-                assert!(result.extents.iter().map(Extent::get_data_length).sum::<usize>() <= 3 * BLOCK_SIZE);
+                let extents = result.extents.iter().chain(&result.older_versions.extents);
+                let data_extents = Vec::from_iter(extents.filter(|extent| extent.get_data_length() > 0));
+                assert!(
+                    data_extents.iter().map(|extent| extent.get_data_length()).sum::<usize>()
+                        <= 3 * BLOCK_SIZE
+                        || data_extents.iter().all(|extent| extent.blocks
+                            == (data_extents[0].blocks.start..data_extents[0].blocks.start + 1))
+                );
                 for block in list_tracked_blocks()
                     .filter(|block| (query.blocks.start..result.next_block).contains(block))
                 {
-                    let found = find_version(&result.extents, block);
-                    if self.has_read_fault && found.is_some_and(|version| version.1 == Value::Corrupt) {
-                        continue;
-                    }
-                    self.assert_version(&query, block, |version| {
-                        found == (version.0 > query.after).then_some(version)
-                    });
+                    self.assert_scanned_versions(&query, block, &result);
                 }
             }
         }
@@ -448,8 +509,7 @@ impl Simulation {
 }
 
 /// Returns the amount of data that bypassed the log, and the number of checkpoints.
-fn run_simulation(seed: u64, omitted_flush: Option<OmittedFlush>) -> [u64; 2] {
-    let mut simulation = Simulation::new(seed, omitted_flush);
+fn run_simulation(simulation: &mut Simulation) -> [u64; 2] {
     let [mut bypassed_bytes, mut checkpoint_count] = [0; 2];
     for _ in 0..8 {
         simulation.run_until_crash();
@@ -478,7 +538,7 @@ fn run_seeds<T>(default_count: u64, run_seed: fn(u64) -> T) -> Vec<T> {
 
 #[test]
 fn store_matches_the_model_across_crashes() {
-    let results = run_seeds(200, |seed| run_simulation(seed, None));
+    let results = run_seeds(200, |seed| run_simulation(&mut Simulation::new(seed, None)));
     assert!(
         results.iter().any(|counts| counts.iter().all(|count| *count > 0)),
         "no history had a bypass and a checkpoint"
@@ -486,57 +546,75 @@ fn store_matches_the_model_across_crashes() {
 }
 
 #[test]
-fn leak_collection_amid_changes_and_crashes_frees_no_block_in_use() {
-    run_seeds(100, |seed| {
-        let mut simulation = Simulation::new(seed, None);
-        for _ in 0..4 {
-            for _ in 0..30 {
-                simulation.store.request_leak_collection();
-                (0..300).for_each(|_| simulation.run_step());
-            }
-            simulation.crash_store();
-            simulation.recover_store();
-        }
-        simulation.delete_replicas();
+fn snapshots_match_the_model_across_crashes() {
+    let version_counts = run_seeds(100, |seed| {
+        let mut simulation = Simulation::new_with_snapshots(seed);
+        run_simulation(&mut simulation);
+        simulation.checked_version_count
     });
+    assert!(version_counts.iter().sum::<u64>() >= 100 * version_counts.len() as u64, "{version_counts:?}");
+}
+
+#[test]
+fn leak_collection_amid_changes_and_crashes_frees_no_block_in_use() {
+    run_seeds(100, |seed| run_leak_collections(Simulation::new(seed, None)));
+}
+
+#[test]
+fn leak_collection_frees_no_version_that_moves_to_a_snapshot() {
+    run_seeds(50, |seed| run_leak_collections(Simulation::new_with_snapshots(seed)));
+}
+
+fn run_leak_collections(mut simulation: Simulation) {
+    for _ in 0..4 {
+        for _ in 0..30 {
+            simulation.store.request_leak_collection();
+            (0..300).for_each(|_| simulation.run_step());
+        }
+        simulation.crash_store();
+        simulation.recover_store();
+    }
+    simulation.delete_replicas();
 }
 
 #[test]
 fn transient_and_lasting_errors_of_any_access_lose_nothing() {
+    run_seeds(100, |seed| run_access_errors(Simulation::new(seed, None)));
+}
+
+#[test]
+fn transient_and_lasting_errors_of_any_access_lose_no_version_of_a_snapshot() {
+    run_seeds(50, |seed| run_access_errors(Simulation::new_with_snapshots(seed)));
+}
+
+fn run_access_errors(mut simulation: Simulation) {
     use AccessKind::{Allocate, Flush, FlushWrite, Read, Write};
-    run_seeds(100, |seed| {
-        let mut simulation = Simulation::new(seed, None);
-        for kind in [Write, Read, FlushWrite, Read, Flush, Read, Allocate, Read] {
-            (0..1000).for_each(|_| simulation.run_step());
-            let first_index = simulation.random.random_range(0..30);
-            let failed_accesses =
-                first_index..first_index + [1, 4, 1 << 30][simulation.random.random_range(0..3)];
-            let access_count = AtomicU64::new(0);
-            simulation.disk.set_fault_rule(move |access| {
-                (access.kind == kind
-                    && failed_accesses.contains(&access_count.fetch_add(1, Ordering::Relaxed)))
+    for kind in [Write, Read, FlushWrite, Read, Flush, Read, Allocate, Read] {
+        (0..1000).for_each(|_| simulation.run_step());
+        let first_index = simulation.random.random_range(0..30);
+        let failed_accesses =
+            first_index..first_index + [1, 4, 1 << 30][simulation.random.random_range(0..3)];
+        let access_count = AtomicU64::new(0);
+        simulation.disk.set_fault_rule(move |access| {
+            (access.kind == kind && failed_accesses.contains(&access_count.fetch_add(1, Ordering::Relaxed)))
                 .then_some(Fault::Fail)
-            });
-            (simulation.has_io_fault, simulation.has_read_fault) = (true, kind == Read);
-            for _ in 0..simulation.random.random_range(0..80) {
-                (0..40).for_each(|_| simulation.run_step());
-                simulation.now += Duration::from_millis(250);
-            }
-            simulation.queries.clear();
-            simulation.disk = simulation.disk.clone_disk();
-            let result = try_open_with(&simulation.disk, simulation.config.clone())
-                .map(|mut store| drop(write_checkpoint(&mut store)));
-            assert!(
-                matches!(result, Ok(()) | Err(StoreError::Io(_) | StoreError::Unreadable(_))),
-                "{result:?}"
-            );
-            simulation.disk.clear_fault_rule();
-            simulation.has_read_fault = false;
-            simulation.crash_store();
-            simulation.recover_store();
+        });
+        (simulation.has_io_fault, simulation.has_read_fault) = (true, kind == Read);
+        for _ in 0..simulation.random.random_range(0..80) {
+            (0..40).for_each(|_| simulation.run_step());
+            simulation.now += Duration::from_millis(250);
         }
-        simulation.delete_replicas();
-    });
+        simulation.queries.clear();
+        simulation.disk = simulation.disk.clone_disk();
+        let result = try_open_with(&simulation.disk, simulation.config.clone())
+            .map(|mut store| drop(write_checkpoint(&mut store)));
+        assert!(matches!(result, Ok(()) | Err(StoreError::Io(_) | StoreError::Unreadable(_))), "{result:?}");
+        simulation.disk.clear_fault_rule();
+        simulation.has_read_fault = false;
+        simulation.crash_store();
+        simulation.recover_store();
+    }
+    simulation.delete_replicas();
 }
 
 #[test]
@@ -555,7 +633,9 @@ fn omitting_any_flush_violates_the_model() {
     ];
     for (is_opening, kind, file_prefix, follows_allocation) in omissions {
         let omitted = OmittedFlush { is_opening, kind, file_prefix, follows_allocation };
-        let is_violated = |seed| std::panic::catch_unwind(|| run_simulation(seed, Some(omitted))).is_err();
+        let is_violated = |seed| {
+            std::panic::catch_unwind(|| run_simulation(&mut Simulation::new(seed, Some(omitted)))).is_err()
+        };
         assert!((0..200).any(is_violated), "no history needs {omitted:?}");
     }
 }

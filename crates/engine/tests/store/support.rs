@@ -7,7 +7,7 @@ use bytes::Bytes;
 use voldrain_disk_io::{Buffer, MemoryDisk, OpenMode};
 use voldrain_engine::{Disk, FileLocation, Store, StoreConfig, StoreError};
 use voldrain_storage::*;
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId};
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Snapshot, Timestamp, VolumeId};
 
 pub const REPLICA: ReplicaId = ReplicaId(1);
 pub const OTHER_REPLICA: ReplicaId = ReplicaId(2);
@@ -159,15 +159,33 @@ pub fn scan_prefix(
     run_until_idle(store).into_iter().find_map(get_result).unwrap()
 }
 
-pub fn scan_all_blocks(store: &mut Store, replica: ReplicaId, mode: ScanMode) -> Vec<Extent> {
-    let (mut extents, mut block) = (Vec::new(), 0);
+fn list_scan_results(store: &mut Store, replica: ReplicaId, mode: ScanMode) -> Vec<ScanResult> {
+    let (mut results, mut block) = (Vec::new(), 0);
     while block < ALL_BLOCKS.end {
         let result = scan_prefix(store, replica, block..ALL_BLOCKS.end, mode, 21 * BLOCK_SIZE);
         assert!(result.next_block > block);
         block = result.next_block;
-        extents.extend(result.extents);
+        results.push(result);
     }
-    extents
+    results
+}
+
+pub fn scan_all_blocks(store: &mut Store, replica: ReplicaId, mode: ScanMode) -> Vec<Extent> {
+    list_scan_results(store, replica, mode).into_iter().flat_map(|result| result.extents).collect()
+}
+
+pub fn scan_older_versions(store: &mut Store, replica: ReplicaId, mode: ScanMode) -> OlderVersions {
+    let mut versions = OlderVersions::default();
+    for ScanResult { older_versions, .. } in list_scan_results(store, replica, mode) {
+        versions.extents.extend(older_versions.extents);
+        versions.lost_blocks.extend(older_versions.lost_blocks);
+    }
+    versions
+}
+
+pub fn build_snapshot(sequence: SequenceNumber) -> Snapshot {
+    let (uuid, name) = (uuid::Uuid::from_u64_pair(1, sequence.0), format!("snapshot-{sequence}"));
+    Snapshot { sequence, uuid, name, created_at_ms: 1000 + sequence.0, size_bytes: 1 << 30 }
 }
 
 pub fn select_changes_after(sequence: u64) -> ScanMode {

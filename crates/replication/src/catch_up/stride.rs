@@ -78,7 +78,7 @@ mod tests {
     fn build_result(data_block_count: usize, next_block: u64) -> ScanResult {
         let content = ExtentContent::Data(vec![0; data_block_count * BLOCK_SIZE].into());
         let extent = Extent { blocks: 0..data_block_count as u64, stamp: SequenceNumber(1), content };
-        ScanResult { extents: vec![extent], next_block, has_read_error: false, has_weak_checksums: None }
+        ScanResult { extents: vec![extent], next_block, ..ScanResult::default() }
     }
 
     #[test]

@@ -65,6 +65,7 @@ impl Replica {
                 }
                 (covered_after..covered_through).contains(&after)
             }
+            ScanMode::Snapshot { .. } => false,
             ScanMode::Contents | ScanMode::Checksums | ScanMode::Hashes => {
                 let is_own_comparison = connection == ConnectionId::LOCAL
                     && scan.mode != ScanMode::Contents
@@ -91,12 +92,7 @@ impl Replica {
                     && state.gaps.iter().any(|gap| gap.blocks.contains(&next_block) && gap.after <= after));
             if is_lacking {
                 let reply = ScanReply {
-                    result: ScanResult {
-                        extents: Vec::new(),
-                        next_block,
-                        has_read_error: false,
-                        has_weak_checksums: None,
-                    },
+                    result: ScanResult { next_block, ..ScanResult::default() },
                     covered_through: after,
                     committed: Some(committed),
                     source_positions: Vec::new(),

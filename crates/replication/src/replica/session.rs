@@ -141,7 +141,7 @@ impl Replica {
                     self.require_comparison(context, Epoch::default());
                 }
                 let delta_start = delta_start.filter(|_| !self.is_full);
-                self.submit(context, Record::Skip { to, delta_start, lineage });
+                self.submit(context, Record::Skip { to, delta_start, lineage, snapshots: Vec::new() });
                 if !context.config.has_safeguard(Safeguard::CatchUp) {
                     self.discard_gaps(context);
                 }

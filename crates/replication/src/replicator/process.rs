@@ -171,6 +171,8 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                         }
                     });
                 }
+                // No entry creates a snapshot yet.
+                StoreEvent::SnapshotsDamaged { .. } => {}
                 StoreEvent::Failed { replica, reason } => self.handle_replica_failure(replica, &reason),
             }
         }

@@ -31,7 +31,7 @@ fn create_fork(lost_write_count: usize, has_lineage: bool) -> Cluster {
         let last = store.get_state(replica).unwrap().get_last_position();
         let to = Position { epoch: Epoch(2), sequence: SequenceNumber(last.sequence.0 + 10) };
         let lineage = Lineage { epoch_ends: Vec::from_iter(has_lineage.then_some(last)) };
-        store.submit_record(replica, Record::Skip { to, delta_start: None, lineage });
+        store.submit_record(replica, Record::Skip { to, delta_start: None, lineage, snapshots: Vec::new() });
         let progress = Some(Gap { blocks: ALL_BLOCKS, after: to.sequence });
         store.submit_record(replica, Record::Install { extents: Vec::new(), progress, source: None });
         cluster.replicators[node as usize] = start_replicator(node, build_config(), store);
@@ -130,7 +130,10 @@ fn make_node_1_a_delta(cluster: &mut Cluster) {
     let to = cluster.replicators[1].get_store().get_state(ReplicaId(1)).unwrap().committed;
     let (mut store, replica) = (open_store(&MemoryDisk::new(1)), ReplicaId(1));
     store.create_replica(replica, VolumeId(0));
-    store.submit_record(replica, Record::Skip { to, delta_start: Some(start), lineage: Lineage::default() });
+    store.submit_record(
+        replica,
+        Record::Skip { to, delta_start: Some(start), lineage: Lineage::default(), snapshots: Vec::new() },
+    );
     let progress = Some(Gap { blocks: ALL_BLOCKS, after: to.sequence });
     store.submit_record(replica, Record::Install { extents: Vec::new(), progress, source: None });
     cluster.replicators[1] = start_replicator(1, build_config(), store);
@@ -198,7 +201,12 @@ fn get_condition_after_copy_from_old_sources(is_rolled_back: bool) -> ReplicaCon
     let mut store = open_store(&cluster.disks[2].clone_disk());
     store.submit_record(
         ReplicaId(2),
-        Record::Skip { to: state.committed, delta_start: None, lineage: state.lineage },
+        Record::Skip {
+            to: state.committed,
+            delta_start: None,
+            lineage: state.lineage,
+            snapshots: Vec::new(),
+        },
     );
     cluster.store_blocks(0..1);
     if !is_rolled_back {

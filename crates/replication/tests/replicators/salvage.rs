@@ -94,7 +94,10 @@ impl Cluster {
         let (to, lineage) =
             (Position { sequence: SequenceNumber(end), ..state.committed }, state.lineage.clone());
         let store = self.replicators[node].get_store_mut();
-        store.submit_record(ReplicaId(node as u64), Record::Skip { to, delta_start: None, lineage });
+        store.submit_record(
+            ReplicaId(node as u64),
+            Record::Skip { to, delta_start: None, lineage, snapshots: Vec::new() },
+        );
     }
 
     fn set_bad_data_sectors(&self, node: usize, blocks: &[u64]) {
@@ -154,7 +157,10 @@ fn delta_without_a_recorded_start_covers_no_block_of_a_corrupt_leaf() {
     let state = cluster.replicators[1].get_store().get_state(ReplicaId(1)).unwrap().clone();
     let (mut store, replica, to) = (open_store(&MemoryDisk::new(1)), ReplicaId(0), state.committed);
     store.create_replica(replica, VolumeId(0));
-    store.submit_record(replica, Record::Skip { to, delta_start: Some(to), lineage: state.lineage });
+    store.submit_record(
+        replica,
+        Record::Skip { to, delta_start: Some(to), lineage: state.lineage, snapshots: Vec::new() },
+    );
     cluster.replicators[0] = start_replicator(0, build_config(), store);
     let delta =
         Member { role: Role::Syncing, kind: MemberKind::Delta { start: None }, ..build_record(0).members[0] };
@@ -333,7 +339,10 @@ fn restore_keeps_the_intact_blocks_of_a_damaged_tail_that_precedes_its_delta() {
     for node in [0, 2] {
         let (mut store, replica) = (open_store(&MemoryDisk::new(1)), ReplicaId(node as u64));
         store.create_replica(replica, VolumeId(0));
-        store.submit_record(replica, Record::Skip { to, delta_start: Some(to), lineage: lineage.clone() });
+        store.submit_record(
+            replica,
+            Record::Skip { to, delta_start: Some(to), lineage: lineage.clone(), snapshots: Vec::new() },
+        );
         cluster.replicators[node] = start_replicator(node as u32, build_config(), store);
         let member = &mut cluster.records[0].members[node];
         (member.role, member.kind) = (Role::Delta, MemberKind::Delta { start: Some(to) });
@@ -514,7 +523,10 @@ fn two_members_that_have_copied_different_lost_blocks_do_not_wait_for_each_other
     let (to, stamp) = (state.committed, state.committed.sequence);
     for node in 1..3 {
         let (mut store, replica) = (open_store(&cluster.disks[node as usize].clone_disk()), ReplicaId(node));
-        store.submit_record(replica, Record::Skip { to, delta_start: None, lineage: state.lineage.clone() });
+        store.submit_record(
+            replica,
+            Record::Skip { to, delta_start: None, lineage: state.lineage.clone(), snapshots: Vec::new() },
+        );
         let extents = vec![Extent { blocks: node - 1..node, stamp, content: ExtentContent::Corrupt }];
         let progress = Some(Gap { blocks: node - 1..node, after: stamp });
         store.submit_record(replica, Record::Install { extents, progress, source: None });
@@ -536,7 +548,10 @@ fn comparison_of_a_delta_of_an_older_release_reads_no_earlier_block() {
     let (start, lineage) = (state.committed, state.lineage.clone());
     let (mut store, replica) = (open_store(&MemoryDisk::new(1)), ReplicaId(1));
     store.create_replica(replica, VolumeId(0));
-    store.submit_record(replica, Record::Skip { to: start, delta_start: Some(start), lineage });
+    store.submit_record(
+        replica,
+        Record::Skip { to: start, delta_start: Some(start), lineage, snapshots: Vec::new() },
+    );
     let data = Bytes::from(vec![8; BLOCK_SIZE]);
     for first_block in [0, 1023] {
         let sequence = store.get_state(replica).unwrap().committed.sequence.next();

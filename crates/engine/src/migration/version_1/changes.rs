@@ -72,7 +72,7 @@ impl ChangeMap {
         let (blocks, stamp) = (entry.operation.get_blocks(), entry.position.sequence);
         let data = match entry.operation {
             Operation::Write { data, .. } => Some(data),
-            Operation::StartEpoch | Operation::Zero { .. } => None,
+            _ => None,
         };
         if !blocks.is_empty() {
             self.overwrite_blocks(Change { blocks, stamp, data, is_conditional: false, is_corrupt: false });

@@ -27,5 +27,15 @@ define_schema! {
             1 => first_block: u64,
             2 => block_count: u64,
         },
+        220 => CreateSnapshot(Snapshot),
+        221 => DeleteSnapshot(u64),
+    }
+
+    message Snapshot for voldrain_types::Snapshot {
+        1 => sequence: u64,
+        2 => uuid: Bytes,
+        3 => name: String,
+        4 => created_at_ms: u64,
+        5 => size_bytes: u64,
     }
 }

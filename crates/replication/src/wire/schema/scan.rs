@@ -30,6 +30,10 @@ define_schema! {
         2 => Contents,
         3 => Checksums,
         4 => Hashes,
+        220 => Snapshot {
+            1 => sequence: u64,
+            2 => after: u64,
+        },
     }
 
     message ScanReply for message::ScanReply {
@@ -44,6 +48,12 @@ define_schema! {
         2 => next_block: u64,
         3 => has_read_error: bool,
         90 => has_weak_checksums: Option<bool>,
+        220 => older_versions: OrDefault<OlderVersions>,
+    }
+
+    message OlderVersions for voldrain_storage::OlderVersions {
+        1 => extents: Vec<Extent>,
+        2 => lost_blocks: Vec<BlockRange>,
     }
 
     message Extent for voldrain_storage::Extent {
