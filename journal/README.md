@@ -99,6 +99,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Recovering from a restored control store](store-rollback.md)
 - [The newest record wins](saved-records.md)
 - [Tagged formats, checksums in the store, and the migration](tagged-formats.md)
+- [One comparison for the blocks of 0.2.0](checksum-conversion.md)
 - [Web page: plain modules on the public API](web-page.md)
 
 ## Hosts and Kubernetes

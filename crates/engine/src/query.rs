@@ -327,7 +327,7 @@ impl Query {
             if let Some(data) = cached.filter(|_| may_be_weak)
                 && let Some(result) = match_data_checksum(data, checksum)
             {
-                self.weak_blocks.extend(piece.describe_weak_block(data, result));
+                self.weak_blocks.extend(piece.describe_weak_block(result));
             }
             if let Some(data) = cached.or_else(|| devices.get_unwritten_block(address)) {
                 piece.source = Source::Memory(data.clone());
@@ -357,7 +357,7 @@ impl Query {
                 is_intact = false;
                 continue;
             };
-            if let Some(weak) = piece.describe_weak_block(data, result) {
+            if let Some(weak) = piece.describe_weak_block(result) {
                 self.weak_blocks.push(weak);
                 if let Some(replica) = context.replicas.get_replica_mut(self.replica) {
                     replica.has_weak_checksums = true;

@@ -9,7 +9,7 @@ use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 use crate::cache::PageKind;
 use crate::changes::{Change, ChangeMap, Content, get_checksum};
 use crate::devices::{Devices, PageKey, Pins};
-use crate::format::checksum::{ChecksumMatch, compute_data_checksum};
+use crate::format::checksum::ChecksumMatch;
 use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region};
 use crate::format::{Address, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
 use crate::map::{BlockMap, GroupLookup};
@@ -70,14 +70,10 @@ impl Piece {
         self.blocks = blocks;
     }
 
-    /// `data` is that of the piece's only block. Returns `None` if it has matched XXH3.
-    pub fn describe_weak_block(&self, data: &[u8], checksum_match: ChecksumMatch) -> Option<WeakBlock> {
-        (checksum_match != ChecksumMatch::Xxh3).then(|| WeakBlock {
-            block: self.blocks.start,
-            stamp: self.stamp,
-            hash: compute_data_checksum(data),
-            has_crc_residue: checksum_match == ChecksumMatch::Crc32cResidue,
-        })
+    /// Describes the piece's only block. Returns `None` if it has matched XXH3.
+    pub fn describe_weak_block(&self, checksum_match: ChecksumMatch) -> Option<WeakBlock> {
+        (checksum_match != ChecksumMatch::Xxh3)
+            .then_some(WeakBlock { block: self.blocks.start, stamp: self.stamp })
     }
 
     pub fn get_data_length(&self) -> usize {

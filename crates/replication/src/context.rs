@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use voldrain_storage::{ReplicaStore, ScanMode, Urgency};
-use voldrain_types::{Epoch, HostError, HostResponse, Member, NodeId, SequenceNumber, Timestamp, VolumeId};
+use voldrain_storage::{ReplicaStore, ScanMode};
+use voldrain_types::{
+    Epoch, HostError, HostResponse, Member, NodeId, ReplicaId, SequenceNumber, Timestamp, VolumeId,
+};
 
 use crate::disk_monitor::DiskMonitors;
 use crate::flow::{Charge, Credits, Grants, Resource};
@@ -22,7 +24,6 @@ use crate::{
 /// A scan that this shard runs for another replica.
 pub(crate) struct ServedScan {
     pub mode: ScanMode,
-    pub urgency: Urgency,
     pub volume: VolumeId,
     pub connection: ConnectionId,
     pub request_tag: u64,
@@ -35,8 +36,8 @@ pub(crate) struct RequestedScan {
     /// `None` for the local replica.
     pub link: Option<LinkKey>,
     pub sent_at: Timestamp,
-    /// It compares the blocks of a read.
-    pub is_immediate: bool,
+    /// `None` once `Conversion` has checked the reply.
+    pub source: Option<ReplicaId>,
 }
 
 /// `store` is the last field so that a reference to the replicator's concrete context coerces to the
@@ -127,6 +128,13 @@ impl<S: ?Sized> Context<S> {
         self.outputs.push_back(Output::HostResponse(HostResponse { tag, result }));
     }
 
+    /// Whether `member` of `volume` is offline, degraded or behind a failed link.
+    pub fn is_member_faulty(&self, volume: VolumeId, member: &Member) -> bool {
+        !self.links.is_peer_online(member.node)
+            || self.links.is_peer_degraded(member.node, member.disk)
+            || self.links.has_failed(self.links.get_key(member.node, volume, LinkClass::Live))
+    }
+
     /// Asks `source` for a scan, and returns the tag of the reply, which is certain to arrive.
     pub fn request_scan(
         &mut self,
@@ -135,12 +143,13 @@ impl<S: ?Sized> Context<S> {
         source: &Member,
         scan: ScanRequest,
     ) -> u64 {
-        let (tag, is_immediate) = (self.allocate_tag(), scan.is_immediate);
+        let tag = self.allocate_tag();
         let request =
             Request::Scan { address: Address { volume, replica: source.replica, epoch }, tag, scan };
         let link =
             (source.node != self.node).then(|| self.links.get_key(source.node, volume, LinkClass::Bulk));
-        self.requested_scans.insert(tag, RequestedScan { volume, link, sent_at: self.now, is_immediate });
+        self.requested_scans
+            .insert(tag, RequestedScan { volume, link, sent_at: self.now, source: Some(source.replica) });
         match link {
             None => self.local_requests.push_back(request),
             Some(key) if self.links.send_bulk(self.now, key, request, &mut self.outputs) => {}

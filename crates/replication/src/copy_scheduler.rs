@@ -94,8 +94,7 @@ fn find_bandwidth_limit(context: &Context, volume: &Volume) -> Option<NonZeroU64
 
 impl CopyScheduler {
     pub fn enqueue(&mut self, context: &Context, volume: &Volume) {
-        if volume.catch_up.has_work(context, &volume.record, &volume.replica) && !volume.catch_up.is_blocked()
-        {
+        if volume.catch_up.has_work(context, &volume.replica) && !volume.catch_up.is_blocked() {
             let priority =
                 if volume.catch_up.has_repairs() { 0 } else { 1 + volume.record.count_in_sync_members() };
             self.queue.insert((priority, volume.catch_up.get_copy_count(), volume.record.id));
@@ -121,9 +120,7 @@ impl CopyScheduler {
             return self.requested_tags.retain(|(requested, _)| *requested != tag);
         };
         let is_urgent = volume.catch_up.is_repair(tag)
-            || reply.as_ref().is_none_or(|reply| {
-                reply.result.extents.is_empty() && !volume.catch_up.is_salvage_vote_pending()
-            });
+            || reply.as_ref().is_none_or(|reply| reply.result.extents.is_empty());
         let copy = ReceivedCopy { volume: volume.record.id, tag, reply, is_urgent };
         match is_urgent {
             true => self.received_copies.push_front(copy),

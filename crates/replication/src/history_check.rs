@@ -1,7 +1,6 @@
 //! Compares a replica with another one, where no position proves that its blocks belong to the volume's history.
 //!
-//! That happens if the target's lineage starts after the replica's position, and if a source of release 0.2.0, which names
-//! no position, may have been ahead of a log that has since been replaced. Until the end, the replica is not
+//! That happens if the target's lineage starts after the replica's position. Until the end, the replica is not
 //! complete and supplies no block. Without another complete replica it waits, and only a salvage can waive the comparison.
 
 use voldrain_storage::ReplicaState;

@@ -7,6 +7,7 @@ mod block_limit;
 mod catch_up;
 mod config;
 mod context;
+mod conversion;
 mod copy_scheduler;
 mod disk_monitor;
 mod flow;

@@ -211,8 +211,8 @@ pub struct LogSummary {
     pub tail_entries: Vec<Entry>,
     pub has_gaps: bool,
     pub is_trusted: bool,
-    /// It knows `ScanRequest::is_immediate` and `needs_comparison`, unlike releases before 0.4.0.
-    pub serves_immediate_scans: bool,
+    /// False from a release before 0.4.0, whose session the target refuses.
+    pub is_supported_release: bool,
     /// The position of `OpenMode::ResumeAt` matched.
     pub is_resumed: bool,
     /// Empty if `is_resumed`.
@@ -251,4 +251,12 @@ pub struct ScanReply {
     pub committed: Option<Position>,
     /// The source's own `ReplicaState::source_positions`.
     pub source_positions: Vec<Position>,
+}
+
+impl ScanReply {
+    /// False for a release before 0.4.0, whose replies count as refusals.
+    pub(crate) fn is_supported_release(&self) -> bool {
+        self.committed.is_some()
+            && (self.result.has_weak_checksums.is_some() || self.result.extents.is_empty())
+    }
 }

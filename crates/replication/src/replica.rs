@@ -154,23 +154,7 @@ impl Replica {
         }
     }
 
-    /// Handles a copy into a gap from a source of release 0.2.0, which names no position. The log of a required source
-    /// is that of this epoch, so its entries arrive here before this replica can become required.
-    pub fn note_unknown_source(
-        &mut self,
-        context: &mut Context,
-        record: &VolumeRecord,
-        is_source_required: bool,
-    ) {
-        let Some(epoch) = self.get_state(context).map(|state| state.fenced_epoch) else { return };
-        if !is_source_required {
-            self.require_comparison(context, Epoch::default());
-        } else if record.iter_required_members().all(|member| member.replica != self.id) {
-            self.require_comparison(context, epoch.next());
-        }
-    }
-
-    /// Cancels the comparison that `note_unknown_source` has deferred to the next epoch.
+    /// Cancels a comparison that release 0.4.0 has deferred to the next epoch, after a copy from a source of 0.2.0.
     pub fn cancel_deferred_comparison(&mut self, context: &mut Context) {
         if self.get_state(context).is_some_and(|state| state.comparison_epoch > Some(Epoch::default())) {
             self.end_comparison(context);

@@ -22,9 +22,6 @@ pub(crate) struct Verification {
     /// The requests that arrived after this comparison started.
     queued_request_ids: Vec<u64>,
     members: Vec<Member>,
-    /// Whether a member runs release 0.2.0, which has only CRC-32C, and whether this round asks for hashes.
-    has_old_member: bool,
-    prefers_hashes: bool,
     /// Cleared by a queued request, which waits for this comparison.
     is_deferrable: bool,
     next_block: u64,
@@ -32,8 +29,6 @@ pub(crate) struct Verification {
     /// The tag and the result of each member's scan in this round.
     scans: Vec<(u64, Option<ScanResult>)>,
     report: VerifyReport,
-    /// The blocks that the last reply has added to `VerifyReport::disputed_block_count`.
-    pub disputed_blocks: Vec<u64>,
 }
 
 impl Verification {
@@ -69,7 +64,7 @@ impl Verification {
             compared_replicas: members.iter().map(|member| member.replica).collect(),
             ..VerifyReport::default()
         };
-        Self { members, prefers_hashes: true, report, ..Self::default() }
+        Self { members, report, ..Self::default() }
     }
 
     /// Returns the first block that has not been compared, and whether an earlier one differs.
@@ -90,8 +85,8 @@ impl Verification {
         self.round_sequence = committed.sequence;
         let scan = ScanRequest {
             blocks: self.next_block..get_block_count(record),
-            mode: ScanMode::Checksums,
-            prefers_hashes: self.prefers_hashes,
+            mode: ScanMode::Hashes,
+            prefers_hashes: false,
             is_deferrable: self.is_deferrable,
             is_immediate: false,
             known_committed: committed,
@@ -111,26 +106,20 @@ impl Verification {
         tag: u64,
         reply: Option<ScanReply>,
     ) -> Option<Result<VerifyReport, String>> {
-        self.disputed_blocks.clear();
         let index = self.scans.iter().position(|(scan_tag, _)| *scan_tag == tag)?;
         let Some(reply) = reply else {
             return Some(Err(format!("replica {} did not answer the scan", self.members[index].replica)));
         };
-        self.has_old_member |= reply.committed.is_none();
         self.scans[index].1 = Some(reply.result);
         let results: Vec<&ScanResult> =
             self.scans.iter().map(|(_, result)| result.as_ref()).collect::<Option<_>>()?;
-        if self.has_old_member && self.prefers_hashes {
-            self.prefers_hashes = false;
-        } else {
-            let mismatched_blocks;
-            (self.next_block, mismatched_blocks) =
-                compare_results(&results, self.round_sequence, &mut self.report);
-            if let Some(own_index) = self.members.iter().position(|member| member.node == context.node) {
-                self.disputed_blocks = mismatched_blocks;
-                self.disputed_blocks.retain(|block| is_disputed(&results, own_index, *block));
-                self.report.disputed_block_count += self.disputed_blocks.len() as u64;
-            }
+        let mismatched_blocks;
+        (self.next_block, mismatched_blocks) =
+            compare_results(&results, self.round_sequence, &mut self.report);
+        if let Some(own_index) = self.members.iter().position(|member| member.node == context.node) {
+            let disputed_blocks =
+                mismatched_blocks.iter().filter(|block| is_disputed(&results, own_index, **block));
+            self.report.disputed_block_count += disputed_blocks.count() as u64;
         }
         if self.next_block >= get_block_count(record) {
             return Some(Ok(self.report.clone()));

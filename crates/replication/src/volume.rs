@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use voldrain_storage::{ExtentContent, ScanMode, ScanResult, Urgency};
+use voldrain_storage::{ExtentContent, ScanMode, ScanResult};
 use voldrain_types::control::Assignment;
 use voldrain_types::{
-    Epoch, HostError, HostRequest, LatencySummary, Member, NodeId, PathState, ReplicaCondition,
+    Epoch, HostError, HostRequest, LatencySummary, Member, NodeId, PathState, ReplicaCondition, ReplicaId,
     ReplicaStatus, Role, Timestamp, VolumeId, VolumeRecord,
 };
 
 use crate::catch_up::{CatchUp, is_repair_scan};
 use crate::context::{Context, ServedScan};
+use crate::conversion::Conversion;
 use crate::history_check::HistoryCheck;
 use crate::message::{Revocation, ScanReply};
 use crate::replica::Replica;
@@ -22,6 +23,7 @@ pub(crate) struct Volume {
     pub record: Arc<VolumeRecord>,
     pub replica: Replica,
     pub catch_up: CatchUp,
+    pub conversion: Conversion,
     /// The blocks that the store has lost, from this one on, are not queued for repair yet.
     pub next_lost_block: Option<u64>,
     /// For a replica whose disk arrives later. It exceeds the epoch of an unconfirmed record.
@@ -57,6 +59,7 @@ impl Volume {
             record,
             startup_fence: fence,
             catch_up: CatchUp::default(),
+            conversion: Conversion::default(),
             next_lost_block: Some(0),
             target: None,
             handoff_deadline: None,
@@ -98,8 +101,8 @@ impl Volume {
         &'a mut self,
         context: &'a mut Context,
     ) -> (&'a mut Option<Box<Target>>, TargetEnv<'a>) {
-        let Self { target, replica, catch_up, path_state, .. } = self;
-        (target, TargetEnv { context, replica, catch_up, path_state })
+        let Self { target, replica, catch_up, conversion, path_state, .. } = self;
+        (target, TargetEnv { context, replica, catch_up, conversion, path_state })
     }
 
     /// Calls `action` with the target, if there is one.
@@ -137,7 +140,10 @@ impl Volume {
     }
 
     pub fn has_timeouts(&self) -> bool {
-        self.target.is_some() || self.replica.has_pending_replies() || self.history_check.is_some()
+        self.target.is_some()
+            || self.replica.has_pending_replies()
+            || self.history_check.is_some()
+            || self.conversion.has_timeouts(&self.record)
     }
 
     pub fn needs_advance(&self) -> bool {
@@ -162,8 +168,7 @@ impl Volume {
                 self.replica.cancel_deferred_comparison(context);
             }
             self.catch_up.set_backfilling(member.is_backfilling(), self.replica.get_state(context));
-            self.replica.has_status_change |=
-                member.is_backfilling() || self.catch_up.can_upgrade_checksums(record);
+            self.replica.has_status_change |= member.is_backfilling();
         }
         for start in record.iter_delta_starts() {
             self.replica.commit_known(context, start);
@@ -235,6 +240,7 @@ impl Volume {
         self.replica.revoke_session(context, revocation);
         self.replica.mark_failed();
         self.abort_verification(context);
+        self.conversion.abort(context, &self.replica);
         let volume = self.record.id;
         for (_, (_, resource, charge)) in context.reads.extract_if(|_, (reader, ..)| *reader == volume) {
             context.credits.release(resource, charge, None);
@@ -276,7 +282,24 @@ impl Volume {
         Ok(())
     }
 
-    pub fn handle_verification_reply(&mut self, context: &mut Context, tag: u64, reply: Option<ScanReply>) {
+    /// Whether the `reply` to the copy `tag` may contain a misplaced block. A repair may replace an intact weak block,
+    /// so it trusts no single source either, which may have been rebuilt from a misplaced one.
+    pub fn needs_ballot(&self, context: &Context, tag: u64, reply: &ScanReply) -> bool {
+        reply.result.has_weak_checksums == Some(true)
+            || self.catch_up.is_repair(tag) && context.store.has_weak_checksums(self.replica.id)
+    }
+
+    pub fn check_copy(&mut self, context: &mut Context, tag: u64, source: ReplicaId, reply: ScanReply) {
+        let is_repair = self.catch_up.is_repair(tag);
+        self.conversion.check_copy(context, (&self.record, &self.replica), tag, (source, reply), is_repair);
+    }
+
+    /// Handles the reply to a scan that is no copy.
+    pub fn handle_scan_reply(&mut self, context: &mut Context, tag: u64, reply: Option<ScanReply>) {
+        let Some(reply) = self.conversion.handle_reply(context, (&self.record, &self.replica), tag, reply)
+        else {
+            return;
+        };
         if let Some(check) = self.history_check.as_mut().filter(|check| check.has_scan(tag)) {
             return check.handle_reply(context, &self.record, &mut self.replica, tag, reply);
         }
@@ -285,10 +308,6 @@ impl Volume {
         };
         let Some(verification) = &mut self.verification else { return };
         let result = verification.handle_reply(context, &self.record, committed, tag, reply);
-        for block in &verification.disputed_blocks {
-            self.replica.has_status_change |= self.catch_up.request_repair(*block..*block + 1);
-        }
-        self.catch_up.note_disputed_blocks(&verification.disputed_blocks);
         if let Some(result) = result
             && let Some(verification) = self.verification.take()
         {
@@ -304,7 +323,7 @@ impl Volume {
         }
     }
 
-    /// Queues the repair of the blocks that a scan of this replica found corrupt, or a verification found with weak
+    /// Queues the repair of the blocks that a scan of this replica found corrupt, and the conversion of those with weak
     /// checksums. Removes the corrupt blocks beyond the end of the volume from `result`.
     pub fn handle_corrupt_blocks(&mut self, now: Timestamp, scan: &ServedScan, result: &mut ScanResult) {
         let is_suppressed = is_repair_scan(scan.mode) && now < self.catch_up.repairs_suppressed_until;
@@ -315,15 +334,9 @@ impl Volume {
             self.catch_up.request_repair(extent.blocks.clone());
             self.replica.has_status_change = true;
         }
-        let is_verification =
-            matches!(scan.mode, ScanMode::Checksums | ScanMode::Hashes) && scan.urgency != Urgency::Immediate;
-        if is_verification && result.has_weak_checksums == Some(true) {
-            for extent in
-                result.extents.iter().filter(|extent| matches!(extent.content, ExtentContent::Checksums(_)))
-            {
-                self.catch_up.request_checksum_upgrade(extent.blocks.clone());
-            }
-            self.replica.has_status_change = true;
+        if let Some(first) = result.extents.first().filter(|_| result.has_weak_checksums == Some(true)) {
+            self.conversion
+                .start_walk(first.blocks.start, matches!(scan.mode, ScanMode::Checksums | ScanMode::Hashes));
         }
         self.replica.block_limit.remove_excess_corruption(result);
     }
@@ -338,8 +351,7 @@ impl Volume {
 
     fn has_lost_blocks(&self, context: &Context) -> bool {
         self.replica.get_state(context).is_some()
-            && (self.catch_up.has_unrepaired_blocks()
-                || context.store.find_lost_blocks(self.replica.id, 0).is_some())
+            && (self.catch_up.has_repairs() || context.store.find_lost_blocks(self.replica.id, 0).is_some())
     }
 
     /// Leaves room in the queue for the repairs that reads wait for.
@@ -354,6 +366,7 @@ impl Volume {
 
     /// Acts on the events of this batch. Returns a deadline that cannot wait for the periodic tick.
     pub fn advance(&mut self, context: &mut Context) -> Option<Timestamp> {
+        self.conversion.advance(context, &self.record, &mut self.replica, &mut self.catch_up);
         self.request_lost_blocks(context);
         if HistoryCheck::find_due_state(context, &self.replica).is_some() {
             self.history_check.get_or_insert_default().advance(context, &self.record, &self.replica);
@@ -368,6 +381,7 @@ impl Volume {
             target.get_urgent_deadline(env)
         });
         self.catch_up.lost_blocks.clear();
+        self.conversion.read_verdicts.clear();
         let state = match self.target.as_ref().filter(|target| !target.is_stopped()) {
             Some(target) => target.get_path_state(),
             None if self.is_prepared(context) => PathState::NonOptimized,
@@ -439,7 +453,9 @@ impl Volume {
             self.remove_target(context);
         }
         self.replica.report_progress(context);
+        let is_converting = self.conversion.handle_tick(&self.record);
         self.with_target(context, Target::handle_tick).unwrap_or(false)
+            || is_converting
             || self.replica.has_pending_replies()
             || self.handoff_deadline.is_some()
             || self.history_check.is_some()

@@ -53,7 +53,7 @@ fn create_replies() -> Vec<Reply> {
         committed: POSITION,
         tail_positions: vec![POSITION],
         tail_entries: vec![create_entry(BLOCK_SIZE)],
-        serves_immediate_scans: true,
+        is_supported_release: true,
         has_gaps: false,
         is_trusted: true,
         is_resumed: false,

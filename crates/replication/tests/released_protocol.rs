@@ -70,7 +70,7 @@ fn build_replies() -> Vec<Reply> {
         committed: build_position(10),
         tail_positions: vec![build_position(11)],
         tail_entries: vec![build_entries()[flag_index].clone()],
-        serves_immediate_scans: false,
+        is_supported_release: false,
         has_gaps: flag_index == 0,
         is_trusted: flag_index == 1,
         is_resumed: flag_index == 2,

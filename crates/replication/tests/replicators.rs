@@ -56,7 +56,7 @@ struct Cluster {
     isolated_index: Option<usize>,
     /// This node's disk completes nothing.
     stalled_index: Option<usize>,
-    /// Replies lack the fields that release 0.2.0 does not know.
+    /// Scan replies, and the session replies of node 2, lack the fields that release 0.2.0 does not know.
     has_old_sources: bool,
     /// These nodes refuse the scans that would return data, as with a disk that has just hung.
     refusing_indexes: Vec<usize>,
@@ -297,7 +297,7 @@ impl Cluster {
                         *result = None;
                     }
                     if let Reply::Session { body: SessionReply::Opened(summary), .. } = &mut reply {
-                        summary.serves_immediate_scans &= !self.has_old_sources;
+                        summary.is_supported_release &= !self.has_old_sources || index != 2;
                     }
                     let key = LinkKey { node: NodeId(index as u32), shard: 0, class: LinkClass::Live };
                     self.replicators[connection.0 as usize].handle_reply(now, key, reply);

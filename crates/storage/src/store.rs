@@ -58,10 +58,6 @@ impl ScanResult {
 pub struct WeakBlock {
     pub block: u64,
     pub stamp: SequenceNumber,
-    /// What `ScanMode::Hashes` returns for the data that was read.
-    pub hash: u32,
-    /// Its checksum is that of every block that ends with its own CRC-32C of the usual seed.
-    pub has_crc_residue: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,9 +3,6 @@
 /// The bit-reversed generator polynomial of CRC-64/NVME.
 const REFLECTED_POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
 
-/// The CRC-32C of data that ends with its own CRC-32C, stored with and without the final inversion.
-const CRC_32C_RESIDUES: [u32; 2] = [0x4867_4bc7, u32::MAX];
-
 /// Returns the low 32 bits of XXH3. A CRC would be the same for all blocks that end with their own CRC.
 pub fn compute_data_checksum(block: &[u8]) -> u32 {
     twox_hash::XxHash3_64::oneshot(block) as u32
@@ -16,8 +13,6 @@ pub enum ChecksumMatch {
     Xxh3,
     /// Release 0.2.0 wrote the checksum.
     Crc32c,
-    /// Likewise, but every block that ends with its own CRC-32C matches too.
-    Crc32cResidue,
 }
 
 /// Returns how `block` matches `checksum`, if it does.
@@ -25,12 +20,7 @@ pub fn match_data_checksum(block: &[u8], checksum: u32) -> Option<ChecksumMatch>
     if compute_data_checksum(block) == checksum {
         return Some(ChecksumMatch::Xxh3);
     }
-    let is_residue = CRC_32C_RESIDUES.contains(&checksum);
-    (crc_fast::crc32_iscsi(block) == checksum).then_some(if is_residue {
-        ChecksumMatch::Crc32cResidue
-    } else {
-        ChecksumMatch::Crc32c
-    })
+    (crc_fast::crc32_iscsi(block) == checksum).then_some(ChecksumMatch::Crc32c)
 }
 
 pub fn has_data_checksum(block: &[u8], checksum: u32) -> bool {
@@ -78,15 +68,6 @@ mod tests {
     fn data_checksum_of_release_0_2_0_is_accepted() {
         assert!(has_data_checksum(b"123456789", 0xe306_9283));
         assert!(!has_data_checksum(b"123456780", 0xe306_9283));
-    }
-
-    #[test]
-    fn data_that_ends_with_its_own_crc_matches_a_residue() {
-        for trailer in [0xe306_9283_u32, !0xe306_9283] {
-            let data = [&b"123456789"[..], &trailer.to_le_bytes()].concat();
-            let checksum = crc_fast::crc32_iscsi(&data);
-            assert_eq!(match_data_checksum(&data, checksum), Some(ChecksumMatch::Crc32cResidue));
-        }
     }
 
     #[test]

@@ -120,8 +120,7 @@ fn misplaced_block_with_its_own_checksum_needs_a_comparison_if_release_0_2_0_wro
         let Some([misplaced, intact]) = weak_blocks.as_deref() else {
             panic!("another block passed the checksum")
         };
-        assert!(misplaced.has_crc_residue && intact.has_crc_residue);
-        assert_ne!(misplaced.hash, intact.hash);
+        assert_eq!((misplaced.block, intact.block), (0, 1));
     }
 }
 

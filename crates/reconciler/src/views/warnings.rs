@@ -1,6 +1,7 @@
-//! Warnings that name the offline nodes and the rollouts that need an operator.
+//! Warnings that name the offline nodes, and the rollouts and upgrades that need an operator.
 
 use voldrain_api::RolloutState;
+use voldrain_types::FEATURE_LEVEL;
 
 use crate::state::{ClusterState, Node};
 use crate::{RolloutRecord, RolloutStep};
@@ -42,4 +43,19 @@ fn describe_stopped_rollout(cluster: &ClusterState, rollout: &RolloutRecord) -> 
         }
         _ => None,
     }
+}
+
+/// Warns, while nodes await their upgrade, of the volumes that may have the weak checksums of release 0.2.0. Later
+/// releases record a time of verification when they create a volume.
+pub(super) fn describe_unconverted_volumes(cluster: &ClusterState) -> Option<String> {
+    if cluster.record.common_feature_level >= FEATURE_LEVEL {
+        return None;
+    }
+    let count = cluster.volumes.values().filter(|volume| volume.stored.verified_at_ms == 0).count();
+    (count > 0).then(|| {
+        format!(
+            "run `voldrain verify --all` before you upgrade the nodes: volumes of release 0.2.0 or earlier have never \
+             been verified ({count} in all), and each read of their blocks uses every replica until those are rewritten"
+        )
+    })
 }

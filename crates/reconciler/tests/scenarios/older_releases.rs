@@ -9,7 +9,7 @@ use voldrain_types::{DiskClaim, DiskId, DiskKey, FEATURE_LEVEL, FoundDisk, MIN_F
 
 use crate::model::{Model, ModelNode, build_disk};
 use crate::operator::*;
-use crate::store_rollback::wait_for_recovery;
+use crate::store_rollback::{has_warning, wait_for_recovery};
 
 type Store = std::collections::BTreeMap<RecordKey, Vec<u8>>;
 
@@ -121,4 +121,28 @@ fn inventory_of_release_0_2_0_erases_no_disk_of_a_member() {
         wait_for_recovery(&mut model);
         assert_eq!(list_member_disks(&model), expected, "{is_in_backup} {is_old_inventory_first}");
     }
+}
+
+#[test]
+fn unverified_volume_of_release_0_2_0_is_warned_of_until_the_nodes_are_upgraded() {
+    let mut model = Model::new(0, 1);
+    for index in 0..3 {
+        model.nodes.push(ModelNode::default());
+        model.nodes[index].name = get_name(index);
+        model.restart_node_with(index, |node| node.feature_level = Some(MIN_FEATURE_LEVEL));
+    }
+    model.create_volume(&[0, 1, 2]);
+    assert!(!has_warning(&model, "verify --all"));
+    for bytes in model.store.values_mut() {
+        if let Ok(Record::Volume(mut volume)) = Record::decode(bytes) {
+            volume.verified_at_ms = 0;
+            *bytes = Record::Volume(volume).encode();
+        }
+    }
+    model.restart_controller();
+    for index in 0..3 {
+        assert!(has_warning(&model, "verify --all"), "{index} nodes are upgraded");
+        model.restart_node_with(index, |node| node.feature_level = None);
+    }
+    assert!(!has_warning(&model, "verify --all"));
 }

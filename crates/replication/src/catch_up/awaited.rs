@@ -11,7 +11,7 @@ impl CatchUp {
 
     /// Whether the next copy is a repair that nothing waits for.
     pub fn has_only_unawaited_repairs(&self) -> bool {
-        !(self.repairs.is_empty() && self.weak_ranges.is_empty()) && self.awaited_ranges.is_empty()
+        !self.repairs.is_empty() && self.awaited_ranges.is_empty()
     }
 
     /// Moves each awaited range in turn to the front of the queue, on which no copy may be working.

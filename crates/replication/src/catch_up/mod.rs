@@ -10,11 +10,9 @@
 
 mod awaited;
 mod salvage;
-mod salvage_votes;
 mod sources;
 mod stride;
 mod task;
-mod votes;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -37,12 +35,6 @@ const MAX_REPAIR_COUNT: usize = 1024;
 
 /// Exceeds the time in which the other members give up the same blocks.
 const REPAIR_SUPPRESSION_DURATION: std::time::Duration = std::time::Duration::from_secs(60);
-
-/// The blocks that get new checksums in one repair, behind which the repair of a host's read may wait.
-const CHECKSUM_UPGRADE_BLOCK_COUNT: u64 = 64;
-
-/// How soon an upgrade of checksums asks again whether the disk is congested.
-const CHECKSUM_UPGRADE_DELAY: std::time::Duration = std::time::Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -67,15 +59,7 @@ pub(crate) struct CatchUp {
     waiting_repairs: VecDeque<Range<u64>>,
     /// The blocks of `repairs` that are waited for.
     awaited_ranges: VecDeque<Range<u64>>,
-    /// Blocks with weak checksums, which a repair of low priority rewrites.
-    weak_ranges: VecDeque<Range<u64>>,
-    /// The first of `repairs` is from `weak_ranges`.
-    is_upgrading_checksums: bool,
-    /// The queued blocks that are readable here, but differ on another replica or are corrupt there.
-    disputed_blocks: BTreeSet<u64>,
     is_backfilling: bool,
-    /// A gap has started at zero in this run. The gap of a disputed block does not show that any more.
-    has_started_rebuild: bool,
     /// What a backfill has yet to copy. It is no gap, because the delta stays complete and required
     /// meanwhile. A restart continues at `ReplicaState::backfilled_block_count`.
     backfill_ranges: VecDeque<Range<u64>>,
@@ -90,62 +74,6 @@ impl CatchUp {
     pub fn request_repair(&mut self, blocks: Range<u64>) -> bool {
         let max_count = MAX_REPAIR_COUNT.saturating_sub(self.waiting_repairs.len());
         includes_range(&self.waiting_repairs, &blocks) || push_range(&mut self.repairs, &blocks, max_count)
-    }
-
-    /// Queues `blocks` to be compared with other replicas and rewritten with new checksums.
-    pub fn request_checksum_upgrade(&mut self, blocks: Range<u64>) {
-        if !push_range(&mut self.weak_ranges, &blocks, MAX_REPAIR_COUNT)
-            && let Some(last) = self.weak_ranges.back_mut()
-        {
-            *last = last.start.min(blocks.start)..last.end.max(blocks.end);
-        }
-    }
-
-    /// Like `request_checksum_upgrade`, but drops `block` if the queue is full.
-    pub fn offer_checksum_upgrade(&mut self, block: u64) {
-        push_range(&mut self.weak_ranges, &(block..block + 1), MAX_REPAIR_COUNT);
-    }
-
-    /// Makes the queued repairs of `blocks` wait for a second vote.
-    pub fn note_disputed_blocks(&mut self, blocks: &[u64]) {
-        for &block in blocks {
-            if self.is_repairing(&(block..block + 1)) {
-                self.disputed_blocks.insert(block);
-            }
-        }
-    }
-
-    /// Removes the blocks below `next_block` from the first of `repairs`.
-    fn finish_repair(&mut self, next_block: u64) {
-        let first_block = self.repairs.front().map_or(next_block, |blocks| blocks.start);
-        self.disputed_blocks.retain(|block| !(first_block..next_block).contains(block));
-        advance_first_range(&mut self.repairs, next_block);
-    }
-
-    /// Whether `weak_ranges` has blocks and need not wait. A full replica that cannot vote may have the intact copy.
-    pub fn can_upgrade_checksums(&self, record: &VolumeRecord) -> bool {
-        !self.weak_ranges.is_empty()
-            && record.members.iter().all(|member| !member.is_full() || member.role == Role::InSync)
-    }
-
-    /// Moves some of `weak_ranges` to `repairs` if nothing else needs a copy. Returns false while the disk is congested.
-    fn start_checksum_upgrade(
-        &mut self,
-        context: &Context,
-        state: &ReplicaState,
-        replica: ReplicaId,
-    ) -> bool {
-        let is_idle = !self.has_repairs() && state.gaps.is_empty() && self.copies.is_empty();
-        let Some(blocks) = self.weak_ranges.front().filter(|_| is_idle) else { return true };
-        if context.store.is_disk_congested(context.store.get_disk(replica), Urgency::Deferrable) {
-            self.retry_at = context.now + CHECKSUM_UPGRADE_DELAY;
-            return false;
-        }
-        let end = blocks.end.min(blocks.start.saturating_add(CHECKSUM_UPGRADE_BLOCK_COUNT));
-        self.repairs.push_back(blocks.start..end);
-        self.is_upgrading_checksums = true;
-        advance_first_range(&mut self.weak_ranges, end);
-        true
     }
 
     /// Whether the queue has room for the corrupt blocks of any one read.
@@ -177,11 +105,6 @@ impl CatchUp {
         now >= self.retry_at || (!self.repairs.is_empty() && self.salvage.is_none())
     }
 
-    /// Whether a repair is queued that does not just upgrade checksums.
-    pub fn has_unrepaired_blocks(&self) -> bool {
-        self.repairs.len() + self.waiting_repairs.len() > usize::from(self.is_upgrading_checksums)
-    }
-
     /// Whether the copy `tag` is a repair, for which a host read may wait.
     pub fn is_repair(&self, tag: u64) -> bool {
         let is_repair = |task| matches!(task, Task::Repair { .. } | Task::RepairWrite { .. });
@@ -199,11 +122,6 @@ impl CatchUp {
         self.get_salvage_tag().is_some() || self.copies.iter().any(is_exclusive)
     }
 
-    /// Whether the next reply can cause the install of an earlier reply's data.
-    pub fn is_salvage_vote_pending(&self) -> bool {
-        self.salvage.as_ref().is_some_and(|salvage| salvage.is_vote_pending())
-    }
-
     fn get_salvage_tag(&self) -> Option<u64> {
         self.salvage.as_ref()?.pending_tag
     }
@@ -213,10 +131,9 @@ impl CatchUp {
         self.backoff.is_at_maximum()
     }
 
-    pub fn has_work(&self, context: &Context, record: &VolumeRecord, replica: &Replica) -> bool {
+    pub fn has_work(&self, context: &Context, replica: &Replica) -> bool {
         replica.get_state(context).is_some_and(|state| {
             self.has_repairs()
-                || self.can_upgrade_checksums(record)
                 || !state.gaps.is_empty()
                 || (self.is_backfilling && state.delta_start.is_some())
         })
@@ -245,27 +162,21 @@ impl CatchUp {
             return salvage.advance(context, record, replica, max_bytes);
         }
         let repair_sources = &self.sources[get_history_index(Task::Repair { committed: state.committed })];
-        if !self.is_upgrading_checksums && !repair_sources.is_in_round() {
+        if !repair_sources.is_in_round() {
             self.promote_awaited_repair();
         }
-        self.is_upgrading_checksums &= !self.repairs.is_empty();
-        if self.can_upgrade_checksums(record) && !self.start_checksum_upgrade(context, state, replica.id) {
-            return None;
-        }
-        let has_weak_checksums = context.store.has_weak_checksums(replica.id);
         let (task, blocks) = self.select_task(state, record.size_bytes.div_ceil(BLOCK_SIZE as u64))?;
-        self.has_started_rebuild |= matches!(task, Task::FillGap { after: SequenceNumber(0), .. });
         let (first_block, epoch) = (blocks.start, record.epoch.max(state.fenced_epoch));
         let sources = &mut self.sources[get_history_index(task)];
         sources.note_absent_members(context, record);
         if matches!(task, Task::Repair { .. })
-            && sources.is_repair_impossible(record, replica.id, first_block, has_weak_checksums)
+            && sources.is_repair_impossible(record, replica.id, first_block)
         {
             tracing::error!(volume = %record.name, block = first_block, "block is corrupt on every replica");
             *sources = SourceHistory::default();
             self.lost_blocks.push(first_block);
             self.repairs_suppressed_until = context.now + REPAIR_SUPPRESSION_DURATION;
-            self.finish_repair(first_block + 1);
+            advance_first_range(&mut self.repairs, first_block + 1);
             return None;
         }
         let get_rank = |member: &Member| {
@@ -286,10 +197,8 @@ impl CatchUp {
         let needs_stamp = matches!(task, Task::Repair { .. })
             && write.is_none()
             && record.members.iter().any(|member| member.role != Role::InSync);
-        let is_own_source = needs_stamp
-            || ((has_weak_checksums || sources.lacks_vote()) && matches!(task, Task::Repair { .. }));
         let candidates = (record.members.iter())
-            .filter(|member| member.replica != replica.id || (is_own_source && member.role == Role::InSync))
+            .filter(|member| member.replica != replica.id || (needs_stamp && member.role == Role::InSync))
             .filter(|member| !sources.has_failed(member.replica))
             .filter_map(|member| {
                 let task = task.adapt_to_source(member, write);
@@ -359,15 +268,9 @@ impl CatchUp {
             (Task::Backfill { .. }, None) => {}
             (Task::Repair { .. } | Task::RepairWrite { .. }, _) => {
                 let blocks = corrupt_block.map_or(self.repairs[0].clone(), |block| block..block + 1);
-                let range_count = self.repairs.len();
                 advance_first_range(&mut self.repairs, blocks.end);
-                self.disputed_blocks.extend(corrupt_block.filter(|_| self.is_upgrading_checksums));
-                match self.is_upgrading_checksums && corrupt_block.is_none() {
-                    true => self.request_checksum_upgrade(blocks),
-                    // `request_repair` has accepted these blocks, so they must stay queued.
-                    false => _ = push_range(&mut self.waiting_repairs, &blocks, usize::MAX),
-                }
-                self.is_upgrading_checksums &= self.repairs.len() == range_count;
+                // `request_repair` has accepted these blocks, so they must stay queued.
+                push_range(&mut self.waiting_repairs, &blocks, usize::MAX);
             }
             (Task::FillGap { .. }, _) => {
                 self.first_gap_block = corrupt_block.map_or(0, |block| block + 1);
@@ -393,16 +296,14 @@ impl CatchUp {
             && salvage.pending_tag.take_if(|pending| *pending == tag).is_some()
         {
             let Some(reply) = reply.filter(|reply| {
-                salvage.is_vote_pending()
-                    || (!salvage.awaits_own_page(record, replica.id, &reply.result)
-                        && !salvage.needs_retry(context.now, &reply.result, &self.last_copies))
+                !salvage.awaits_own_page(record, replica.id, &reply.result)
+                    && !salvage.needs_retry(context.now, &reply.result, &self.last_copies)
             }) else {
                 self.delay_retry(context.now);
                 return None;
             };
             self.backoff.reset();
-            let result = salvage.compare_result(record, replica.id, reply.result)?;
-            return Some(salvage.install_result(context, replica, result, &self.last_copies));
+            return Some(salvage.install_result(context, replica, reply.result, &self.last_copies));
         }
         let copy = self.copies.remove(self.copies.iter().position(|copy| copy.tag == tag)?);
         let sources = &mut self.sources[get_history_index(copy.task)];
@@ -425,26 +326,9 @@ impl CatchUp {
                 && reply.committed.is_some_and(|position| replica.has_lineage_after(context, position))
         });
         self.unproven_sources.extend(is_unproven.then_some(copy.source));
-        let is_position_unknown = reply.as_ref().is_some_and(|reply| reply.committed.is_none());
-        // No single source replaces a block that may be intact here: it may have rewritten its own without a second vote.
-        let is_weak = reply.as_ref().is_some_and(|reply| {
-            // Releases before 0.4.0 do not say whether their checksums are weak. A resync believes them, because it copies
-            // only recent writes, and its volume may be waiting for it.
-            let is_resync = matches!(copy.task, Task::FillGap { .. }) && !self.has_started_rebuild;
-            let has_data = || reply.result.extents.iter().any(|extent| extent.get_data_length() > 0);
-            reply.result.has_weak_checksums.unwrap_or_else(|| !is_resync && has_data())
-                || (matches!(copy.task, Task::Repair { .. }) && context.store.has_weak_checksums(replica.id))
-        });
-        // Otherwise the install would give a block that may be misplaced a checksum that no read compares.
-        let is_readable = matches!(copy.task, Task::Repair { .. })
-            && (self.is_upgrading_checksums
-                || self.disputed_blocks.range(copy.blocks.clone()).next().is_some());
-        let Some((result, progress)) =
-            reply.filter(|_| is_in_history && !is_unproven).and_then(|mut reply| {
-                let is_confirmed =
-                    !is_weak || sources.confirm_result(record, &copy, &mut reply.result, is_readable);
-                is_confirmed.then(|| copy.accept_reply(sources, record, reply))?
-            })
+        let Some((result, progress)) = reply
+            .filter(|_| is_in_history && !is_unproven)
+            .and_then(|reply| copy.accept_reply(sources, record, reply))
         else {
             sources.note_failure(copy.source);
             sources.retry_confirmed_loss(record, replica.id);
@@ -455,9 +339,7 @@ impl CatchUp {
         self.unproven_sources.clear();
         self.backoff.reset();
         self.stride = match copy.task {
-            Task::FillGap { .. } if !is_weak => {
-                Stride::adapt(self.stride, &copy.blocks, copy.max_bytes, &result)
-            }
+            Task::FillGap { .. } => Stride::adapt(self.stride, &copy.blocks, copy.max_bytes, &result),
             Task::Repair { .. } | Task::RepairWrite { .. } => self.stride,
             _ => None,
         };
@@ -469,20 +351,13 @@ impl CatchUp {
             }
             _ => progress,
         };
-        if is_position_unknown && matches!(copy.task, Task::FillGap { .. }) {
-            replica.note_unknown_source(context, record, is_required);
-        }
         let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
         let index = replica.submit(context, Record::Install { extents: result.extents, progress, source });
         match copy.task {
             Task::FillGap { .. } => context.statistics.catch_up_bytes += data_bytes,
             Task::Repair { .. } | Task::RepairWrite { .. } => {
-                if !self.is_upgrading_checksums {
-                    context.statistics.repaired_block_count += result.next_block - copy.blocks.start;
-                }
-                let range_count = self.repairs.len();
-                self.finish_repair(result.next_block);
-                self.is_upgrading_checksums &= self.repairs.len() == range_count;
+                context.statistics.repaired_block_count += result.next_block - copy.blocks.start;
+                advance_first_range(&mut self.repairs, result.next_block);
             }
             Task::Backfill { .. } => {
                 context.statistics.catch_up_bytes += data_bytes;

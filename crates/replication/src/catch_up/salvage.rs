@@ -11,7 +11,6 @@ use std::time::Duration;
 use voldrain_storage::{ALL_BLOCKS, Extent, ExtentContent, LogIndex, Record, ScanMode, ScanResult};
 use voldrain_types::{Position, ReplicaId, SequenceNumber, Timestamp, VolumeRecord};
 
-use super::salvage_votes::SalvageVotes;
 use crate::context::Context;
 use crate::message::ScanRequest;
 use crate::replica::Replica;
@@ -30,8 +29,6 @@ pub(super) struct Salvage {
     cursor: Option<(ReplicaId, u64)>,
     /// The scan whose reply has yet to arrive.
     pub pending_tag: Option<u64>,
-    /// The member that this scan asks for a vote, and the source's result that waits for it.
-    pending_vote: Option<(ReplicaId, SalvageVotes)>,
     /// When a scan of the current source first met a read error.
     first_read_error_at: Option<Timestamp>,
     /// Since when every scan from the cursor has met a read error that may lose a write.
@@ -45,7 +42,6 @@ impl Salvage {
             finished_sources: Vec::new(),
             cursor: None,
             pending_tag: None,
-            pending_vote: None,
             first_read_error_at: None,
             critical_error_since: None,
         }
@@ -74,19 +70,8 @@ impl Salvage {
             let after = state.gaps.iter().map(|gap| gap.after).min()?;
             ScanMode::Changes { after, through: self.gap_end.sequence }
         };
-        // If the source or the voter has left the record, the comparison starts again.
-        let is_same_source = self.cursor == Some((source.replica, first_block));
-        let vote = self.pending_vote.as_ref().filter(|_| is_same_source).and_then(|(voter, votes)| {
-            Some((
-                record.members.iter().find(|member| member.replica == *voter)?,
-                votes.get_end_block(),
-                votes.build_scan_mode()?,
-            ))
-        });
-        self.pending_vote.take_if(|_| vote.is_none());
-        let (member, end_block, mode) = vote.unwrap_or((source, ALL_BLOCKS.end, mode));
         let scan = ScanRequest {
-            blocks: first_block..end_block,
+            blocks: first_block..ALL_BLOCKS.end,
             mode,
             known_committed: self.gap_end,
             max_bytes: max_bytes as u32,
@@ -97,31 +82,8 @@ impl Salvage {
         };
         self.cursor = Some((source.replica, first_block));
         self.pending_tag =
-            Some(context.request_scan(record.id, record.epoch.max(state.fenced_epoch), member, scan));
+            Some(context.request_scan(record.id, record.epoch.max(state.fenced_epoch), source, scan));
         self.pending_tag
-    }
-
-    pub fn is_vote_pending(&self) -> bool {
-        self.pending_vote.is_some()
-    }
-
-    /// Takes the `result` of the source or of a voter. Returns what to install, once no further vote is needed.
-    pub fn compare_result(
-        &mut self,
-        record: &VolumeRecord,
-        target: ReplicaId,
-        result: ScanResult,
-    ) -> Option<ScanResult> {
-        let votes = match self.pending_vote.take() {
-            Some((voter, mut votes)) => {
-                votes.add_vote(voter, result);
-                votes
-            }
-            None => SalvageVotes::new(self.cursor.expect("a scan was requested").0, result),
-        };
-        let Some(voter) = votes.find_voter(record, target) else { return Some(votes.resolve_result()) };
-        self.pending_vote = Some((voter.replica, votes));
-        None
     }
 
     /// Whether `result` shows an unreadable map page of `target`, and another full member could run the salvage. That

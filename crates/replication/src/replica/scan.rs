@@ -109,14 +109,7 @@ impl Replica {
         let (tag, max_bytes) = (context.allocate_tag(), max_bytes.min(scan.max_bytes as usize));
         context.served_scans.insert(
             tag,
-            ServedScan {
-                volume: self.volume,
-                connection,
-                request_tag,
-                covered_through,
-                mode: scan.mode,
-                urgency,
-            },
+            ServedScan { volume: self.volume, connection, request_tag, covered_through, mode: scan.mode },
         );
         context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes, urgency);
         true

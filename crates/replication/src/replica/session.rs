@@ -222,7 +222,7 @@ impl Replica {
             tail_entries: intact_entries.filter(|_| mode == OpenMode::ReturnTail).cloned().collect(),
             has_gaps: !state.is_complete(),
             is_trusted: self.is_trusted(),
-            serves_immediate_scans: true,
+            is_supported_release: true,
             is_resumed,
             lineage: if is_resumed { Default::default() } else { state.lineage.clone() },
             needs_comparison: state.needs_comparison(),

@@ -200,7 +200,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         if let Some(volume) = self.volumes.get_mut(&volume).filter(|volume| volume.replica.id == replica) {
             volume.replica.handle_durable(&mut self.context, index);
             // The store counts a large repair only once it is in the log.
-            if volume.has_reported_lost_blocks {
+            if volume.conversion.handle_durable(index) || volume.has_reported_lost_blocks {
                 volume.mark_woken(&mut self.woken_volumes);
             }
         }

@@ -189,16 +189,23 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.with_volume(id, |volume, context| volume.with_target(context, action));
     }
 
-    fn handle_scan_reply(&mut self, tag: u64, reply: Option<ScanReply>) {
+    fn handle_scan_reply(&mut self, tag: u64, mut reply: Option<ScanReply>) {
         let Some(scan) = self.context.requested_scans.remove(&tag) else { return };
-        if self.copy_scheduler.is_requested(tag) {
-            self.copy_scheduler.handle_reply(self.volumes.get(&scan.volume), tag, reply);
-        } else if scan.is_immediate {
-            self.advance_read(scan.volume, |target, env| target.handle_votes(env, tag, reply));
-        } else {
-            self.with_volume(scan.volume, |volume, context| {
-                volume.handle_verification_reply(context, tag, reply)
-            });
+        reply.take_if(|reply| !reply.is_supported_release());
+        if !self.copy_scheduler.is_requested(tag) {
+            self.with_volume(scan.volume, |volume, context| volume.handle_scan_reply(context, tag, reply));
+            return;
+        }
+        let volume = self.volumes.get(&scan.volume);
+        let needs_ballot =
+            |reply: &ScanReply| volume.is_some_and(|volume| volume.needs_ballot(&self.context, tag, reply));
+        match (scan.source, reply) {
+            (Some(source), Some(reply)) if needs_ballot(&reply) => {
+                self.with_volume(scan.volume, |volume, context| {
+                    volume.check_copy(context, tag, source, reply)
+                });
+            }
+            (_, reply) => self.copy_scheduler.handle_reply(volume, tag, reply),
         }
     }
 }

@@ -179,15 +179,6 @@ impl Target {
         }
         self.members[index].is_unproven = summary.needs_comparison
             || self.log.lineage.starts_after_position(self.log.committed, summary.get_last_position());
-        // A release before 0.4.0 makes no comparison, and after a skip no later target could tell that one is needed.
-        if self.members[index].is_unproven
-            && !summary.serves_immediate_scans
-            && !summary.is_resumed
-            && !self.record.is_salvaging()
-            && self.members[index].record.is_full()
-        {
-            return self.members[index].refuse_session(env);
-        }
         let mut known_committed = summary.list_tail_proofs(&self.log.lineage, self.log.committed);
         known_committed
             .extend(self.record.iter_delta_starts().chain(self.salvaged_positions.iter().copied()));

@@ -5,6 +5,7 @@ use voldrain_types::PathState;
 use crate::Output;
 use crate::catch_up::CatchUp;
 use crate::context::Context;
+use crate::conversion::Conversion;
 use crate::flow::Resource;
 use crate::replica::Replica;
 
@@ -13,6 +14,7 @@ pub(crate) struct TargetEnv<'a> {
     pub context: &'a mut Context,
     pub replica: &'a mut Replica,
     pub catch_up: &'a mut CatchUp,
+    pub conversion: &'a mut Conversion,
     pub path_state: &'a mut PathState,
 }
 

@@ -67,10 +67,6 @@ pub(super) struct MemberState {
     pub durable: SequenceNumber,
     /// The last barrier requested for this member.
     pub requested_barrier: u64,
-    /// From the `LogSummary` of its latest session.
-    pub serves_immediate_scans: bool,
-    /// When a read last gave up waiting for its vote.
-    pub late_vote_at: Option<Timestamp>,
     pub sent_committed: SequenceNumber,
     sent: SequenceNumber,
     /// The credit of each entry that was sent and is not durable yet.
@@ -113,8 +109,6 @@ impl MemberState {
             durable: SequenceNumber::default(),
 
             requested_barrier: 0,
-            serves_immediate_scans: false,
-            late_vote_at: None,
             sent_committed: SequenceNumber::default(),
             sent: SequenceNumber::default(),
             charges: VecDeque::new(),

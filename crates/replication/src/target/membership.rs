@@ -95,8 +95,9 @@ impl Target {
             SessionReply::Contended => {
                 return env.context.credits.get_window(member.get_resource()).mark_contended(now);
             }
+            SessionReply::Opened(summary) if !summary.is_supported_release => member.refuse_session(env),
             SessionReply::Opened(summary) => {
-                (member.failure, member.serves_immediate_scans) = (None, summary.serves_immediate_scans);
+                member.failure = None;
                 match self.stage {
                     Stage::Running(_) => self.converge_member(env, index, &summary),
                     _ => {

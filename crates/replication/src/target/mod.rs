@@ -13,7 +13,6 @@ mod latency;
 mod log;
 mod member;
 mod membership;
-mod read_comparison;
 mod salvage;
 mod wait_sources;
 
@@ -452,7 +451,6 @@ impl Target {
         is_waiting |= self.update_reported_position(env);
         is_waiting |= self.probe_lagging_members(env);
         is_waiting |= self.check_request_timeouts(env);
-        self.check_vote_timeouts(env);
         self.limit_log_depth(env);
         let committed = self.log.committed.sequence;
         for member in self.members.iter_mut().filter(|member| member.is_streaming()) {

@@ -75,10 +75,7 @@ impl Target {
             (_, _, Some(resource)) => self.find_credit_source(context, resource),
             _ => match unconfirmed_member.filter(|_| self.queues.is_first_read_finished()) {
                 Some(member) => WaitSource { cause: WaitCause::Link, node: member.record.node },
-                None => {
-                    let voter = self.queues.get_first_read_voter().filter(|_| direction == Direction::Read);
-                    WaitSource { cause: WaitCause::Disk, node: voter.unwrap_or(context.node) }
-                }
+                None => WaitSource { cause: WaitCause::Disk, node: context.node },
             },
         }
     }

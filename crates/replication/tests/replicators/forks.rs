@@ -189,50 +189,6 @@ fn restore_on_an_empty_replica_copies_nothing_from_an_unproven_member() {
     }
 }
 
-/// Node 2 copies from sources of release 0.2.0, which omit block 0, because a write that node 2 does not receive has
-/// overwritten it. If `is_rolled_back`, the next epoch lacks that write.
-fn get_condition_after_copy_from_old_sources(is_rolled_back: bool) -> ReplicaCondition {
-    let mut cluster = Cluster::start();
-    cluster.has_old_sources = true;
-    cluster.set_role(2, Role::Stale);
-    cluster.store_blocks(0..2);
-    let mut images = [0, 1].map(|index| cluster.disks[index].clone_disk());
-    let state = cluster.replicators[0].get_store().get_state(ReplicaId(0)).unwrap().clone();
-    let mut store = open_store(&cluster.disks[2].clone_disk());
-    store.submit_record(
-        ReplicaId(2),
-        Record::Skip {
-            to: state.committed,
-            delta_start: None,
-            lineage: state.lineage,
-            snapshots: Vec::new(),
-        },
-    );
-    cluster.store_blocks(0..1);
-    if !is_rolled_back {
-        images = [0, 1].map(|index| cluster.disks[index].clone_disk());
-    }
-    cluster.replicators[2] = start_replicator(2, build_config(), store);
-    cluster.send_records();
-    cluster.run_for(1000 * MILLISECOND);
-    assert_eq!(cluster.replicators[2].get_statistics().catch_up_bytes, BLOCK_SIZE as u64);
-    images.into_iter().enumerate().for_each(|(node, image)| cluster.restart_node(node, image));
-    cluster.records[0].members[2].role = Role::Syncing;
-    cluster.move_target(1, None);
-    cluster.run_for(3000 * MILLISECOND);
-    cluster.get_replica_status(2).condition
-}
-
-#[test]
-fn member_is_diverged_if_a_source_of_release_0_2_0_omitted_a_block_for_an_abandoned_write() {
-    assert_eq!(get_condition_after_copy_from_old_sources(true), ReplicaCondition::Diverged);
-}
-
-#[test]
-fn member_is_trusted_if_the_next_epoch_includes_the_writes_of_its_source_of_release_0_2_0() {
-    assert_eq!(get_condition_after_copy_from_old_sources(false), ReplicaCondition::Trusted);
-}
-
 /// A skip would erase the position that shows the need for a comparison, which an older release does not record.
 #[test]
 fn member_of_an_older_release_that_precedes_the_lineage_catches_up_only_after_its_upgrade() {

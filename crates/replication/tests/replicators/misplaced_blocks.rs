@@ -69,6 +69,11 @@ impl Cluster {
         file.write_durably_at(&[Buffer::copy_from(data).freeze()], location.offset).unwrap();
     }
 
+    fn count_follower_reads(&self) -> u64 {
+        let followers = (0..3).filter(|index| NodeId(*index as u32) != self.records[0].target_node);
+        followers.map(|index| self.replicators[index].get_store().get_statistics().disk_read_count).sum()
+    }
+
     pub(super) fn verify_volume(&mut self) -> VerifyReport {
         self.replicators[0].start_verify(self.now, 1, VolumeId(0), false);
         self.write_back();
@@ -242,19 +247,10 @@ fn comparison_of_intact_blocks_is_not_paced_and_repairs_nothing() {
     let mut cluster = start_upgraded_cluster(3, build_seeded_block);
     assert!(cluster.try_request(0, cluster.records[0].epoch.0, build_read(0..BLOCK_COUNT)));
     cluster.run_for(1000 * MILLISECOND);
-    for (node, replicator) in cluster.replicators.iter().enumerate() {
+    for replicator in &cluster.replicators {
         assert_eq!(replicator.get_statistics().repaired_block_count, 0);
-        assert_eq!(replicator.get_store().get_statistics().disk_read_count, u64::from(node < 2));
+        assert_eq!(replicator.get_store().get_statistics().disk_read_count, 1);
     }
-}
-
-#[test]
-fn read_does_not_wait_for_the_paced_scan_of_an_older_release() {
-    let mut cluster = start_upgraded_cluster(3, build_seeded_block);
-    cluster.has_old_sources = true;
-    cluster.move_target(0, None);
-    cluster.stalled_index = Some(1);
-    assert!(cluster.run_request(READ) == Some(Ok(build_seeded_block(0))));
 }
 
 #[test]
@@ -356,19 +352,57 @@ fn replacement_of_weak_checksums_resumes_when_a_dropped_member_returns() {
     assert!(result == Some(Ok(build_seeded_block(BLOCK_COUNT - 1))), "the block has kept its weak checksum");
 }
 
-/// See the known issues in README.md.
-#[test]
-#[should_panic(expected = "the rebuilt replica has voted for its source")]
-fn replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy() {
+/// Rebuilds node 2 from node 0, which has a misplaced block, while the intact node 1 is stale.
+fn check_rebuild_beside_a_stale_member(hung_index: Option<usize>) {
     let mut cluster = start_upgraded_cluster(3, build_seeded_block);
     cluster.records[0].min_copies = 1;
     cluster.set_role(1, Role::Stale);
     cluster.overwrite_stored_block(0, 5, &build_seeded_block(6));
+    cluster.hung_index = hung_index;
     cluster.rebuild_node_2();
+    cluster.hung_index = None;
     cluster.set_role(1, Role::InSync);
     cluster.move_target(1, None);
     let result = cluster.run_request(build_read(5..6));
     assert!(result != Some(Ok(build_seeded_block(6))), "the rebuilt replica has voted for its source");
+}
+
+#[test]
+fn stale_member_disputes_the_misplaced_block_of_the_only_source() {
+    check_rebuild_beside_a_stale_member(None);
+}
+
+/// See the known issues in README.md.
+#[test]
+#[should_panic(expected = "the rebuilt replica has voted for its source")]
+fn replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy() {
+    check_rebuild_beside_a_stale_member(Some(1));
+}
+
+#[test]
+fn first_read_of_a_weak_block_converts_every_replica() {
+    let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+    assert!(cluster.run_request(READ) == Some(Ok(build_seeded_block(0))));
+    for node in 0..3 {
+        cluster.write_back();
+        cluster.move_target(node, None);
+        let previous_count = cluster.count_follower_reads();
+        assert!(cluster.run_request(build_read(0..BLOCK_COUNT)) == Some(Ok(build_data(build_seeded_block))));
+        assert_eq!(cluster.count_follower_reads(), previous_count, "weak checksums remain on node {node}");
+    }
+}
+
+#[test]
+fn conversion_ends_beside_a_disputed_block() {
+    let mut cluster = start_upgraded_cluster(2, build_seeded_block);
+    cluster.overwrite_stored_block(0, 5, &build_seeded_block(6));
+    assert!(cluster.run_request(READ) == Some(Ok(build_seeded_block(0))));
+    let [first_counts, second_counts] = [(); 2].map(|()| {
+        cluster.write_back();
+        cluster.run_for(2000 * MILLISECOND);
+        [0, 1].map(|node| cluster.replicators[node].get_store().get_activity().read_count)
+    });
+    assert_eq!(first_counts, second_counts, "the replicas restart each other's conversions");
 }
 
 #[test]
@@ -394,15 +428,10 @@ fn verification_keeps_the_weak_checksum_of_a_block_until_another_replica_has_vot
         cluster.run_for(5000 * MILLISECOND);
         cluster.write_back();
         cluster.move_target(node as u32, None);
-        let disk_read_count = |cluster: &Cluster, index: usize| {
-            cluster.replicators[index].get_store().get_statistics().disk_read_count
-        };
+        let previous_count = cluster.count_follower_reads();
         let result = cluster.run_request(build_read(0..BLOCK_COUNT));
         assert!(result == Some(Ok(build_data(build_seeded_block))), "node {node} has certified its block");
-        assert!(
-            (0..3).all(|index| index == node || disk_read_count(&cluster, index) == 0),
-            "weak checksums remain"
-        );
+        assert_eq!(cluster.count_follower_reads(), previous_count, "weak checksums remain");
     }
 }
 
@@ -436,19 +465,6 @@ fn corrupt_copy_does_not_confirm_a_misplaced_block() {
 }
 
 #[test]
-fn block_with_a_crc_residue_is_compared_with_the_replicas_of_an_older_release() {
-    let mut cluster = start_upgraded_cluster(3, build_checksummed_block);
-    cluster.has_old_sources = true;
-    cluster.move_target(0, None);
-    cluster.overwrite_stored_block(0, BLOCK_COUNT - 1, &build_checksummed_block(6));
-    let result = cluster.run_request(build_read(1..BLOCK_COUNT));
-    assert!(
-        result == Some(Ok(build_data(build_checksummed_block).slice(BLOCK_SIZE..))),
-        "the read had no vote"
-    );
-}
-
-#[test]
 fn read_of_a_block_with_a_crc_residue_asks_another_member_if_the_disk_of_the_first_is_late() {
     for node in 1..3 {
         let mut cluster = start_upgraded_cluster(3, build_checksummed_block);
@@ -470,26 +486,9 @@ fn single_replica_detects_a_block_with_a_crc_residue_that_is_misplaced_after_its
 }
 
 #[test]
-fn rebuild_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release() {
-    for node in 0..2 {
-        let mut cluster = start_upgraded_cluster(3, build_seeded_block);
-        cluster.has_old_sources = true;
-        cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
-        cluster.rebuild_node_2();
-        assert!(cluster.run_request(build_read(6..7)) == Some(Ok(build_seeded_block(6))));
-        let result = cluster.run_request(build_read(5..6));
-        assert!(
-            result == Some(Err(HostError::UnrecoverableRead)),
-            "the rebuild copied the block of one node"
-        );
-    }
-}
-
-#[test]
-fn repair_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release() {
+fn repair_does_not_certify_a_misplaced_block() {
     for node in 1..3 {
         let mut cluster = start_upgraded_cluster(3, build_seeded_block);
-        cluster.has_old_sources = true;
         cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
         cluster.corrupt_block(0, 5);
         let result = cluster.run_request(build_read(5..6));
@@ -519,9 +518,8 @@ fn salvage_does_not_replace_an_intact_block_by_a_misplaced_one() {
 
 #[test]
 fn salvage_keeps_the_block_on_which_two_members_agree() {
-    for (node, has_old_sources) in (0..3).flat_map(|node| [(node, false), (node, true)]) {
+    for node in 0..3 {
         let mut cluster = start_upgraded_cluster(3, build_seeded_block);
-        cluster.has_old_sources = has_old_sources;
         cluster.overwrite_stored_block(node, 5, &build_seeded_block(6));
         cluster.salvage_volume(0);
         for target in 0..3 {
@@ -562,7 +560,6 @@ fn block_that_is_misplaced_after_a_rebuild_is_repaired() {
 #[test]
 fn catch_up_does_not_wait_for_the_vote_of_an_offline_member() {
     let mut cluster = start_upgraded_cluster(3, build_seeded_block);
-    cluster.has_old_sources = true;
     cluster.replicators[2] = start_replicator(2, build_config(), open_store(&MemoryDisk::new(1)));
     let update =
         Update { peers: vec![Peer { is_online: false, ..build_peer(1) }.into()], ..Default::default() };
@@ -591,22 +588,6 @@ fn member_that_replaces_a_late_voter_detects_a_misplaced_block() {
 }
 
 #[test]
-fn late_voter_is_asked_last_for_30_s() {
-    let mut cluster = start_upgraded_cluster(3, build_seeded_block);
-    cluster.stalled_index = Some(1);
-    assert!(cluster.run_request(READ) == Some(Ok(build_seeded_block(0))));
-    cluster.stalled_index = None;
-    for (block, delay_ms, expected_count) in [(1, 28_000, 0), (2, 3000, 1)] {
-        cluster.run_for(delay_ms * MILLISECOND);
-        let count_reads =
-            |cluster: &Cluster| cluster.replicators[1].get_store().get_statistics().disk_read_count;
-        let previous_count = count_reads(&cluster);
-        assert!(cluster.run_request(build_read(block..block + 1)) == Some(Ok(build_seeded_block(block))));
-        assert_eq!(count_reads(&cluster) - previous_count, expected_count, "block {block}");
-    }
-}
-
-#[test]
 fn read_waits_until_an_in_sync_member_with_a_hung_disk_votes_or_is_dropped() {
     for is_dropped in [false, true] {
         let mut cluster = start_upgraded_cluster(2, build_seeded_block);
@@ -629,25 +610,8 @@ fn read_waits_until_an_in_sync_member_with_a_hung_disk_votes_or_is_dropped() {
 }
 
 #[test]
-fn resync_from_an_older_release_does_not_wait_for_a_member_whose_disk_hangs() {
-    let mut cluster = Cluster::start();
-    cluster.has_old_sources = true;
-    cluster.set_role(2, Role::Stale);
-    cluster.store_blocks(0..8);
-    // Node 1 is asked first, because it is not the target.
-    cluster.stalled_index = Some(0);
-    cluster.set_role(2, Role::Syncing);
-    cluster.run_for(500 * MILLISECOND);
-    let copied_bytes = cluster.replicators[2].get_statistics().catch_up_bytes;
-    assert_eq!(copied_bytes, 8 * BLOCK_SIZE as u64, "the resync waits for a second source");
-}
-
-/// See the known issues in README.md.
-#[test]
-#[should_panic(expected = "the resync has copied the misplaced block")]
-fn resync_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release() {
+fn resync_does_not_certify_a_misplaced_block() {
     let mut cluster = start_upgraded_cluster_with_stale_members(3, 2, build_seeded_block);
-    cluster.has_old_sources = true;
     // Node 1 is asked first, because it is not the target.
     cluster.overwrite_stored_block(1, 5, &build_seeded_block(6));
     cluster.set_role(2, Role::Syncing);
@@ -657,4 +621,20 @@ fn resync_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release()
     assert!(cluster.run_request(build_read(6..7)) == Some(Ok(build_seeded_block(6))));
     let result = cluster.run_request(build_read(5..6));
     assert!(result != Some(Ok(build_seeded_block(6))), "the resync has copied the misplaced block");
+}
+
+#[test]
+fn copy_from_a_source_of_a_release_before_0_4_0_is_refused() {
+    let mut cluster = Cluster::start();
+    cluster.set_role(2, Role::Stale);
+    cluster.store_blocks(0..8);
+    cluster.refusing_indexes = vec![0, 1];
+    cluster.set_role(2, Role::Syncing);
+    cluster.refusing_indexes.clear();
+    for (has_old_sources, expected_block_count) in [(true, 0), (false, 8)] {
+        cluster.has_old_sources = has_old_sources;
+        cluster.run_for(2000 * MILLISECOND);
+        let copied_bytes = cluster.replicators[2].get_statistics().catch_up_bytes;
+        assert_eq!(copied_bytes, expected_block_count * BLOCK_SIZE as u64);
+    }
 }

@@ -540,13 +540,14 @@ fn two_members_that_have_copied_different_lost_blocks_do_not_wait_for_each_other
 }
 
 #[test]
-fn comparison_of_a_delta_of_an_older_release_reads_no_earlier_block() {
+fn comparison_of_a_delta_of_release_0_2_0_reads_no_earlier_block() {
     let mut cluster = Cluster::start();
     cluster.store_blocks(0..1024);
     cluster.set_role(2, Role::Stale);
     let state = cluster.replicators[2].get_store().get_state(ReplicaId(2)).unwrap();
     let (start, lineage) = (state.committed, state.lineage.clone());
-    let (mut store, replica) = (open_store(&MemoryDisk::new(1)), ReplicaId(1));
+    let disk = MemoryDisk::new(1);
+    let (mut store, replica) = (open_store(&disk), ReplicaId(1));
     store.create_replica(replica, VolumeId(0));
     store.submit_record(
         replica,
@@ -559,10 +560,13 @@ fn comparison_of_a_delta_of_an_older_release_reads_no_earlier_block() {
         let entry = Entry { position: Position { sequence, ..start }, operation };
         store.submit_record(replica, Record::Append { entry, committed: sequence });
     }
-    cluster.replicators[1] = start_replicator(1, build_config(), store);
+    store.run_requests();
+    drop(store);
+    super::weak_checksums::weaken_logged_checksums(&disk, &data);
+    cluster.replicators[1] = start_replicator(1, build_config(), open_store(&disk));
     cluster.records[0].members[1].kind = MemberKind::Delta { start: Some(start) };
     cluster.records[0].members.remove(0);
-    cluster.has_old_sources = true;
+    cluster.write_back();
     let count_bytes = |cluster: &Cluster| cluster.replicators[2].get_store().get_activity().transferred_bytes;
     let previous_bytes = count_bytes(&cluster);
     cluster.salvage_volume(2);

@@ -60,7 +60,7 @@ define_schema! {
         3 => tail_entries: Vec<Entry>,
         4 => has_gaps: bool,
         5 => is_trusted: bool,
-        90 => serves_immediate_scans: bool,
+        90 => is_supported_release: bool,
         6 => is_resumed: bool,
         7 => lineage: Lineage,
         80 => needs_comparison: bool,
