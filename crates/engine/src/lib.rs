@@ -26,6 +26,7 @@ mod format;
 mod free_blocks;
 mod io;
 mod late_time;
+mod latency_histogram;
 mod leak_collector;
 mod location;
 mod log;

@@ -67,7 +67,8 @@ struct FrameContent {
     data: Vec<Bytes>,
     data_bytes: u64,
     acknowledgements: Vec<Acknowledgement>,
-    has_host_write: bool,
+    /// When the first write of a host was added, and the number of those writes.
+    host_writes: Option<(Timestamp, u32)>,
     advances_position: bool,
 }
 
@@ -235,8 +236,10 @@ impl Log {
             frame.data_bytes += part.len() as u64;
             frame.data.push(part.clone());
         }
-        frame.has_host_write |= matches!(record.action, Some(Action::Append(_)));
-        frame.advances_position |= frame.has_host_write
+        if matches!(record.action, Some(Action::Append(_))) {
+            frame.host_writes.get_or_insert((now, 0)).1 += 1;
+        }
+        frame.advances_position |= frame.host_writes.is_some()
             || self.has_missed_position
                 && matches!(record.action, Some(Action::Skip(_) | Action::ClearLostRecords(_)));
         frame.acknowledgements.extend(acknowledgement);
@@ -302,19 +305,22 @@ impl Log {
         let prefix = header.encode_prefix(&content.descriptor, &io.pool);
         let data: WriteData = [prefix].into_iter().chain(content.data.drain(..)).collect();
         let operation = Operation::WriteDurably { file: file.handle.clone(), offset: position.offset, data };
-        let lane = if content.has_host_write { Lane::HostWrite } else { Lane::OtherLogWrite };
+        let lane = if content.host_writes.is_some() { Lane::HostWrite } else { Lane::OtherLogWrite };
         io.push_operation(lane, Purpose::LogFrame, operation);
         self.write_start_time = Some(io.now);
     }
 
-    pub fn finish_write(&mut self, now: Timestamp, events: &mut VecDeque<StoreEvent>) {
+    pub fn finish_write(&mut self, io: &Io, events: &mut VecDeque<StoreEvent>) {
         let ClosedFrame { position, mut content, .. } =
             self.closed_frames.pop_front().expect("a frame is in flight");
         if content.advances_position {
             self.written_frame_end = position.number + 1;
         }
+        if let Some((added_at, write_count)) = content.host_writes {
+            io.disk.record_host_writes(io.now.saturating_sub(added_at), write_count);
+        }
         let start_time = self.write_start_time.take().expect("a frame is in flight");
-        self.depth_factor.record_frame(now.saturating_sub(start_time), content.get_size_bytes());
+        self.depth_factor.record_frame(io.now.saturating_sub(start_time), content.get_size_bytes());
         self.closed_bytes -= content.data_bytes;
         self.sync_count += 1;
         // One event for each replica is enough.

@@ -40,7 +40,7 @@ const MAX_SCAN_PAGE_LOADS: usize = 32;
 const MAX_SCAN_ROUNDS: u32 = 6;
 const MAX_RUNNING_SCANS: usize = 8;
 /// The data of a deferrable scan while hosts use the disk.
-const MAX_DEFERRABLE_SCAN_BYTES: usize = 64 << 10;
+const MAX_DEFERRABLE_SCAN_BYTES: usize = 256 << 10;
 /// One deferrable scan starts in this time, however much other work uses the budget.
 const MAX_DEFERRABLE_SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// The largest read of a scan. A host's request can be queued behind it.

@@ -177,11 +177,22 @@ pub fn align_record_data(record: &mut Record, pool: &BufferPool) {
         }
         Record::Install { extents, .. }
         | Record::InstallOlderVersions { versions: OlderVersions { extents, .. }, .. } => {
-            for extent in extents {
-                if let ExtentContent::Data(data) = &mut extent.content {
-                    align_data(data);
-                }
+            let mut parts =
+                Vec::from_iter(extents.iter_mut().filter_map(|extent| match &mut extent.content {
+                    ExtentContent::Data(data) => Some(data),
+                    _ => None,
+                }));
+            if let [data] = &mut parts[..] {
+                return align_data(data);
             }
+            // One buffer for all extents saves an allocation for each scattered block.
+            let mut buffer = pool.allocate(parts.iter().map(|data| data.len()).sum());
+            parts.iter().fold(0, |offset, data| {
+                buffer[offset..][..data.len()].copy_from_slice(data);
+                offset + data.len()
+            });
+            let mut joined = buffer.freeze();
+            parts.into_iter().for_each(|data| *data = joined.split_to(data.len()));
         }
         _ => {}
     }

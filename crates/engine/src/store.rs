@@ -237,7 +237,7 @@ impl Store {
         let devices = &mut context.devices;
         match purpose {
             Purpose::LogFrame => {
-                result.map(|_| context.log.finish_write(context.devices.io.now, &mut context.events))?
+                result.map(|_| context.log.finish_write(&context.devices.io, &mut context.events))?
             }
             Purpose::LogResize { file_index } => {
                 context.log.finish_resize(devices.io.now, file_index, result)?

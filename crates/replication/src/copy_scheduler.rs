@@ -43,7 +43,7 @@ impl Limits {
         if context.now < context.last_foreground_at + FOREGROUND_WINDOW {
             Self {
                 request_count: copy_count * 4,
-                install_count: copy_count.div_ceil(2),
+                install_count: copy_count,
                 copy_bytes: (copy_bytes / 4).max(BLOCK_SIZE),
                 stalled_disks,
             }
@@ -241,8 +241,10 @@ impl CopyScheduler {
             let copy_bytes =
                 if is_paced { limits.copy_bytes.min(PACED_COPY_BYTES) } else { limits.copy_bytes };
             // More requests would hold the slots of volumes that lack a replica.
-            let is_at_depth_limit = (is_paced || get_urgency(context, volume) == Urgency::Deferrable)
-                && volume.catch_up.get_copy_count() > 0;
+            let is_at_depth_limit = volume.catch_up.get_copy_count() > 0
+                && (is_paced
+                    || (get_urgency(context, volume) == Urgency::Deferrable
+                        && self.requested_tags.len() >= limits.request_count / 2));
             let disk = context.store.get_disk(volume.replica.id);
             let is_at_repair_limit = volume.catch_up.has_only_unawaited_repairs()
                 && self

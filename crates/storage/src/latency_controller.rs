@@ -1,6 +1,4 @@
 //! Sizes a limit on queued work by the latency that the work causes, as in delay-based congestion control.
-//!
-//! The windows of flow control and each disk's budget for background work both use it, with different policies.
 
 use std::time::Duration;
 

@@ -122,6 +122,8 @@ impl LeafBuilder {
                     let checksum = compute_data_checksum(&data);
                     if get_length(&change.blocks) <= MAX_CACHED_WRITE_BLOCKS
                         && !displacement.is_snapshot_map()
+                        // A copy would displace the blocks that hosts use.
+                        && !change.is_conditional
                     {
                         context.devices.cache.insert_block(self.map, block, stamp, checksum, &data);
                     }

@@ -187,36 +187,32 @@ fn slow_punches_are_small_and_rare_only_while_hosts_use_the_disk() {
 }
 
 #[test]
-fn deferrable_scans_get_a_small_share_only_while_hosts_use_the_disk() {
-    // Returns the blocks that one scan after another covers in a second, and the most in one scan.
-    let measure_scans = |urgency, has_host_writes: bool| {
+fn deferrable_scans_use_the_spare_budget_and_yield_to_other_scans() {
+    // Returns the blocks that one scan after another covers in a second, for each of `urgencies`.
+    let measure_scans = |urgencies: &[Urgency]| {
         let mut store = create_paced_store(StoreConfig::default());
-        commit_operation(&mut store, REPLICA, build_write(0, 64, 1));
+        commit_operation(&mut store, REPLICA, build_write(0, 256, 1));
         run_until_idle(&mut store);
-        let (mut is_scanning, mut total_count, mut max_count) = (false, 0, 0);
+        let (mut block_counts, mut idle_tags) =
+            (vec![0; urgencies.len()], Vec::from_iter(0..urgencies.len()));
         for millisecond in 1000..2000 {
             store.set_time(Duration::from_millis(millisecond));
-            if has_host_writes {
-                commit_write(&mut store, REPLICA, 1 << 20, 2);
+            commit_write(&mut store, REPLICA, 1 << 20, 2);
+            for tag in idle_tags.drain(..) {
+                store.start_scan(tag as u64, REPLICA, 0..256, ScanMode::Hashes, MIB as usize, urgencies[tag]);
             }
             store.run_requests();
             for event in take_events(&mut store) {
-                let StoreEvent::ScanFinished { result, .. } = event else { continue };
-                (is_scanning, max_count) = (false, result.next_block.max(max_count));
-                total_count += result.next_block;
-            }
-            if !std::mem::replace(&mut is_scanning, true) {
-                store.start_scan(0, REPLICA, 0..64, ScanMode::Hashes, 64 * BLOCK_SIZE, urgency);
+                let StoreEvent::ScanFinished { tag, result } = event else { continue };
+                block_counts[tag as usize] += result.next_block;
+                idle_tags.push(tag as usize);
             }
         }
-        (total_count, max_count)
+        block_counts
     };
-    assert_eq!(measure_scans(Urgency::Deferrable, false), measure_scans(Urgency::Normal, false));
-    let ((normal_count, _), (deferrable_count, max_count)) =
-        (measure_scans(Urgency::Normal, true), measure_scans(Urgency::Deferrable, true));
-    assert!(
-        (normal_count / 50..normal_count / 3).contains(&deferrable_count),
-        "{deferrable_count} of {normal_count}"
-    );
-    assert_eq!(max_count, 16);
+    let (normal_count, deferrable_count) =
+        (measure_scans(&[Urgency::Normal])[0], measure_scans(&[Urgency::Deferrable])[0]);
+    assert!(deferrable_count > normal_count / 5, "{deferrable_count} blocks, against {normal_count}");
+    let counts = measure_scans(&[Urgency::Deferrable, Urgency::Normal, Urgency::Normal, Urgency::Normal]);
+    assert!((1..normal_count / 50).contains(&counts[0]), "{counts:?} blocks, against {normal_count}");
 }
