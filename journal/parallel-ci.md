@@ -1,0 +1,50 @@
+# CI runs its jobs in parallel
+
+**Problem.** A whole run took 1,655 s on 32 cores. Its steps ran in sequence, apart from two Kubernetes rigs that started only after `cargo test`. The goal is 15 minutes with more tests.
+
+## Where the time goes
+
+No log with step times had been kept, so each part was measured by itself. The machine (32 cores of a Xeon at 2.1 GHz, one virtual disk) ran other work at a load average of 50 to 190, so durations are upper bounds. CPU steal was not recorded.
+
+| Part | CPU seconds | Duration under that load |
+|---|---|---|
+| Build of the workspace's own crates, without debug information | 1,800 | 214 s with 10 compilers. The chain reconciler, controller, `cli` tests decides it |
+| Guest image and Kubernetes tools, on a new machine | 71 and 48 | 56 and 42 s |
+| `cli` tests, 8 at a time on 4 cores | 211, without the daemons | 269 s |
+| `bench` tests | 73, without the daemons | 72 s |
+| Reconciler scenarios | 340 | 206 s, of which one test takes 184 s |
+| 28 of the 38 guest tests, 6 at a time | 1,150 | 435 s. The two with PostgreSQL take over 360 s, and most others 35 to 60 s |
+| The other 10 guest tests, for authentication | about 100 for one of the longest | up to 362 s each |
+| 79 ignored tests, and 16 privileged ones, 4 at a time on 4 cores | not measured | 307 and 68 s |
+| Web page | not measured | 85 s |
+| Start of a rig | about 130, mostly its two guests | 107 to 254 s |
+| Scenarios of one of the six rigs | not measured | 80 to 430 s |
+
+Little of this is limited by cores. Most of it waits for timers, or for a guest on one emulation thread. `cargo test` also runs one executable at a time, so the slowest tests of each add up.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| `cargo test --workspace` as one job | Rejected. It took 788 s on 4 cores without the simulator. More cores shorten neither the `cli` tests nor the longest test of each executable, and the simulator would take every core from the guests |
+| nextest with test groups | **Chosen.** One pool runs the tests of all executables, the longest first. CI no longer runs tests as threads of one process, which `cargo test` still does |
+| `make -j` as the scheduler | Not tried. It counts jobs, and these need between 0 and 25 cores |
+| A scheduler of 120 lines of Bash | **Chosen.** A job starts when its cores are free, so the same table serves 2 and 32 cores |
+| One rig for each scenario | Rejected. Most scenarios take less time than the start of a rig |
+| Six rigs | **Chosen.** Each runs a consecutive part of one of the two former sequences |
+| A first build of only the rigs' executables | Rejected. `voldrain` ends the longest chain, and was ready only 15 s before the last test executable |
+| `opt-level = 3` for the simulator | Not tried. Its crates are in the chain that decides the build's duration |
+| KVM for the guests | [Already rejected](guest-emulation.md) |
+
+The former run already linked each executable once. Only clippy and the build of `voldrain-kubernetes` were in sequence with the tests' build.
+
+## Flakiness
+
+No threshold, workload, seed or assertion of a fault test changed, and nothing is retried.
+
+- **CPU.** Tests without a real clock run at nice 19. The jobs' cores add up to at most the machine's.
+- **Disk.** A rig writes 1.7 GB as it starts, so five rigs are in memory. The one that measures pgbench's gaps stays on the disk, as do all clusters of the Rust tests: tmpfs would replace io_uring with another backend. The build's files are synced before any test starts.
+- **Fixed sleeps.** Those of 11 to 30 s wait out one of the product's own timers, or show that something does not happen. Load cannot make them too short for a correct system, and they now overlap with other tests, so they stay.
+- **Open.** In one overloaded guest, containerd exceeded its own 10 s limit for handling a container's exit several times, and its backoff delayed the deletion of a pod by six minutes. The cause inside the guest is unknown.
+
+**Wrong guess.** CI seemed to run 28 guest tests. Ten more have no kernel in their names, and ran among the other ignored tests. A comparison of the old and new test lists showed that.
