@@ -57,6 +57,7 @@ mod placement;
 mod report;
 mod rollout;
 mod rollout_settings;
+mod transfer;
 mod volume;
 mod waits;
 
@@ -74,6 +75,7 @@ pub use placement::*;
 pub use report::*;
 pub use rollout::*;
 pub use rollout_settings::*;
+pub use transfer::*;
 pub use voldrain_types::Role;
 pub use voldrain_types::control::HostSecret;
 pub use volume::*;

@@ -107,6 +107,8 @@ enum ClientCommand {
     #[command(flatten)]
     Volume(volume::VolumeCommand),
     #[command(flatten)]
+    Transfer(crate::transfer::TransferCommand),
+    #[command(flatten)]
     Placement(crate::placement::PlacementCommand),
     /// Delete a volume, a host or an orphan replica, or remove a node
     #[command(subcommand)]
@@ -198,6 +200,7 @@ impl ClientCommand {
             Self::Describe(command) => command.run(context).await,
             Self::Top(command) => command.run(context).await,
             Self::Volume(command) => command.run(context).await,
+            Self::Transfer(command) => command.run(context).await,
             Self::Placement(command) => command.run(context).await,
             Self::Delete(command) => command.run(context).await,
             Self::Replace(command) => command.run(context).await,

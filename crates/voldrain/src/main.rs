@@ -35,6 +35,7 @@ mod rollout_window;
 mod shell_template;
 mod tables;
 mod top;
+mod transfer;
 mod verify;
 mod volume;
 

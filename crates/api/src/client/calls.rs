@@ -171,6 +171,14 @@ impl Client {
         self.post_json(&["volumes", volume, "detach"], request).await
     }
 
+    pub async fn start_transfer(&self, volume: &str, request: &StartTransferRequest) -> Result<Volume> {
+        self.post_json(&["volumes", volume, "start-transfer"], request).await
+    }
+
+    pub async fn end_transfer(&self, volume: &str, request: &EndTransferRequest) -> Result<Volume> {
+        self.post_json(&["volumes", volume, "end-transfer"], request).await
+    }
+
     pub async fn move_volume(&self, name: &str, request: &MoveRequest) -> Result<Volume> {
         self.post_json(&["volumes", name, "move"], request).await
     }

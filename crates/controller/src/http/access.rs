@@ -109,6 +109,7 @@ fn classify_request(method: &Method, path: &str) -> Permission {
             Permission::Maintenance
         }
         ("POST", ["v1", "volumes" | "apply"] | ["v1", "volumes", _, "grow" | "attach" | "detach"])
+        | ("POST", ["v1", "volumes", _, "start-transfer" | "end-transfer"])
         | ("DELETE", ["v1", "volumes", _]) => Permission::Volumes,
         _ => Permission::Admin,
     }

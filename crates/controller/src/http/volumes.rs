@@ -72,7 +72,7 @@ async fn apply_volumes(
 /// Get a volume
 #[utoipa::path(get, path = "/v1/volumes/{name}", tag = "volumes", params(("name" = String, Path)),
     responses((status = OK, body = Volume)))]
-async fn get_volume(access: LeaderAccess, Name(name): Name) -> HttpResult<Volume> {
+pub(super) async fn get_volume(access: LeaderAccess, Name(name): Name) -> HttpResult<Volume> {
     access.read_state(move |state| state.reconciler.get_volume(&name)).await
 }
 

@@ -69,8 +69,8 @@ impl SecureCluster {
 async fn maintenance_and_volume_roles_are_limited_to_their_calls() {
     let cluster = SecureCluster::start().await;
     for (identity, expected) in [
-        ("maintenance/patching", [true, true, false, false, false, false]),
-        ("volumes/csi", [true, false, true, true, false, false]),
+        ("maintenance/patching", [true, true, false, false, false, false, false, false]),
+        ("volumes/csi", [true, false, true, true, false, false, true, true]),
     ] {
         let client = cluster.build_client(identity);
         let kinds = [
@@ -80,6 +80,14 @@ async fn maintenance_and_volume_roles_are_limited_to_their_calls() {
             client.delete_volume("recover", &Default::default()).await.err(),
             client.recover_volume("attach", &RecoverRequest::default()).await.err(),
             client.remove_node("node-0", &Default::default()).await.err(),
+            client
+                .start_transfer(
+                    "v",
+                    &StartTransferRequest { kind: TransferKind::Export, secret: HostSecret(String::new()) },
+                )
+                .await
+                .err(),
+            client.end_transfer("v", &EndTransferRequest { kind: TransferKind::Import }).await.err(),
         ]
         .map(|error| error.and_then(|error| error.get_kind()));
         assert_eq!(kinds.map(|kind| kind != Some(ErrorKind::PermissionDenied)), expected, "{identity}");

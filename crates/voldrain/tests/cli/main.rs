@@ -24,5 +24,6 @@ mod rollout;
 mod rollout_gate;
 mod rollout_report;
 mod tls;
+mod transfer;
 mod upgrade;
 mod volumes;
