@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use voldrain_api::VolumeHealth;
+use voldrain_types::quorum::Quorum;
 use voldrain_types::{
     Backoff, Epoch, FailureReason, HostId, Member, MemberHealth, MemberStatus, MembershipVersion, NodeId,
     ReplicaId, ReplicaStatus, Role, StoreRevision, TargetStatus, Timestamp, VolumeRecord,
@@ -177,6 +178,10 @@ impl Volume {
 
     pub fn get_record(&self) -> &VolumeRecord {
         &self.stored.record
+    }
+
+    pub fn get_quorum(&self) -> Quorum<'_> {
+        Quorum { record: self.get_record(), lagging_nodes: &[] }
     }
 
     pub fn get_move(&self) -> Option<&Move> {

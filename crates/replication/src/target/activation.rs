@@ -7,22 +7,43 @@
 //! Any restarted member may be old. So without a trusted one, all required members are compared. A member whose
 //! storage has failed still answers, and a disk that is declared lost counts like one that returns empty.
 
+use std::time::Duration;
+
 use voldrain_storage::{Operation, ReplicaState};
-use voldrain_types::{Member, ReplicaId, TargetPhase};
+use voldrain_types::quorum::{LogAnswer, Quorum};
+use voldrain_types::{Member, Position, ReplicaId, TargetPhase};
 
 use super::log::Log;
 use super::member::{MemberState, SessionState};
 use super::salvage::{list_forked_replicas, list_last_copies, list_unproven_replicas, plan_salvage};
 use super::{Admission, Stage, Target, TargetEnv};
-use crate::Safeguard;
 use crate::flow::Class;
 use crate::message::{LogSummary, OpenMode};
+use crate::{Output, Safeguard};
 
-fn is_usable(summary: &LogSummary) -> bool {
-    !summary.has_gaps && summary.get_last_position().sequence.0 > 0
+fn build_answer(member: &Member, summary: &LogSummary) -> LogAnswer {
+    let is_empty = summary.get_last_position().sequence.0 == 0;
+    LogAnswer { member: *member, is_trusted: summary.is_trusted, has_gaps: summary.has_gaps, is_empty }
+}
+
+/// What a target keeps from the start of its epoch.
+#[derive(Default)]
+pub(super) struct Activation {
+    /// How long it held I/O. Set once it serves.
+    pub duration: Option<Duration>,
+    /// The positions that a salvage has declared committed.
+    salvaged_positions: Vec<Position>,
+    /// The members whose blocks that salvage merges.
+    salvaged_replicas: Vec<ReplicaId>,
+    /// See `TargetStatus::unproven_replicas`.
+    pub unproven_replicas: Vec<ReplicaId>,
 }
 
 impl Target {
+    pub(super) fn get_quorum(&self) -> Quorum<'_> {
+        Quorum { record: &self.record, lagging_nodes: &[] }
+    }
+
     /// Fences the members. If the local replica can be trusted, also starts the epoch on its log.
     pub(super) fn activate(&mut self, env: &mut TargetEnv) {
         if env.replica.is_failed() {
@@ -35,9 +56,9 @@ impl Target {
         if is_required && !self.record.is_initialized() {
             env.replica.discard_gaps(env.context);
         }
-        let is_trusted = is_required
-            && !self.record.requires_full_comparison()
-            && (env.replica.is_trusted() || !self.record.is_initialized());
+        let is_trusted =
+            self.get_quorum().can_choose_early(self.record.find_member(env.context.node).into_iter())
+                && (env.replica.is_trusted() || !self.record.is_initialized());
         let Some(state) =
             env.replica.get_state(env.context).filter(|state| is_trusted && state.gaps.is_empty())
         else {
@@ -46,7 +67,7 @@ impl Target {
         // The local session opens in this same call, so no older epoch can extend the log just read.
         self.log = Log::new(state.committed, state.lineage.clone(), state.tail.clone());
         let mode = OpenMode::ResumeAt(self.log.get_last_position());
-        for member in &mut self.members {
+        for member in self.members.iter_mut() {
             member.try_open(env, mode);
         }
         self.start_epoch(env);
@@ -55,9 +76,8 @@ impl Target {
     /// Chooses the most advanced log among the members that have answered, once they are enough.
     pub(super) fn try_choose_log(&mut self, env: &mut TargetEnv) {
         let mut logs = Vec::new();
-        let (mut candidate_count, mut have_all_answered) = (0, true);
+        let mut have_all_answered = true;
         for member in self.iter_candidate_members() {
-            candidate_count += 1;
             match (&member.state, &member.failed_log) {
                 (SessionState::Described { summary, .. }, _) | (_, Some(summary)) => {
                     logs.push((&member.record, &**summary))
@@ -75,7 +95,10 @@ impl Target {
             // lineage to mark it again, so the salvage waits until the record drops that member.
             let has_diverged_member = self.members.iter().any(|member| {
                 member.is_closed()
-                    && member.failed_log.as_ref().is_some_and(|log| !log.has_gaps && !is_usable(log))
+                    && member
+                        .failed_log
+                        .as_ref()
+                        .is_some_and(|log| !log.has_gaps && log.get_last_position().sequence.0 == 0)
             });
             if !have_all_answered || logs.is_empty() || has_diverged_member {
                 return;
@@ -96,25 +119,17 @@ impl Target {
             } else {
                 env.catch_up.last_copies = list_last_copies(&logs);
                 let start;
-                (start, self.salvaged_positions) = plan_salvage(&logs);
+                (start, self.activation.salvaged_positions) = plan_salvage(&logs);
                 self.adopt_log(env, Log::new(start, Default::default(), Default::default()));
-                self.salvaged_replicas = self.record.members.iter().map(|member| member.replica).collect();
+                self.activation.salvaged_replicas =
+                    self.record.members.iter().map(|member| member.replica).collect();
             }
             return;
         }
         let answers = logs.iter().map(|(_, summary)| summary);
-        let mut usable_logs = answers.clone().filter(|summary| is_usable(summary));
-        // Only a single-replica volume trusts a restarted replica alone, if it has reached `min_position`.
-        let is_conclusive = if have_all_answered {
-            let is_comparable = candidate_count >= 2 || self.record.replica_count == 1;
-            // A full comparison also has the logs of other members, which may lack acknowledged writes.
-            usable_logs.any(|summary| is_comparable || summary.is_trusted)
-                && logs.iter().any(|(member, summary)| member.role.is_required() && is_usable(summary))
-                && !self.may_lack_every_copy(&logs)
-                || !self.record.is_initialized()
-        } else {
-            !self.record.requires_full_comparison() && usable_logs.any(|summary| summary.is_trusted)
-        };
+        let quorum_answers =
+            Vec::from_iter(logs.iter().map(|(member, summary)| build_answer(member, summary)));
+        let is_conclusive = self.get_quorum().can_choose_log(&quorum_answers, have_all_answered);
         // An old disk can have the latest epoch in its tail, and lack an entry that another member has committed.
         let candidates =
             answers.filter(|summary| !logs.iter().any(|(_, other)| summary.lacks_committed(other.committed)));
@@ -129,14 +144,6 @@ impl Target {
         let log =
             Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
         self.adopt_log(env, log);
-    }
-
-    /// Whether so many required members are incomplete that only they may have had some write. The record of a full
-    /// comparison may be outdated, and require another member that was dropped before that write.
-    fn may_lack_every_copy(&self, logs: &[(&Member, &LogSummary)]) -> bool {
-        let incomplete =
-            logs.iter().filter(|(member, summary)| member.role.is_required() && summary.has_gaps);
-        self.record.requires_full_comparison() && incomplete.count() >= usize::from(self.record.min_copies)
     }
 
     fn adopt_log(&mut self, env: &mut TargetEnv, log: Log) {
@@ -157,6 +164,15 @@ impl Target {
         self.append(env, Operation::StartEpoch, Class::Light);
     }
 
+    pub(super) fn finish_activation(&mut self, env: &mut TargetEnv) {
+        let hold_time = env.context.now.saturating_sub(self.started_at);
+        self.activation.duration = Some(hold_time);
+        self.has_status_change = true;
+        if self.record.handoff_node.is_some() {
+            env.context.outputs.push_back(Output::SwitchoverFinished { volume: self.record.id, hold_time });
+        }
+    }
+
     /// Starts streaming the chosen log to the member of `self.members[index]`.
     pub(super) fn converge_member(&mut self, env: &mut TargetEnv, index: usize, summary: &LogSummary) {
         if !summary.is_resumed
@@ -172,7 +188,7 @@ impl Target {
             return self.members[index].reject_history(env);
         }
         let is_salvaged = self.record.is_salvaging()
-            && self.salvaged_replicas.contains(&self.members[index].record.replica);
+            && self.activation.salvaged_replicas.contains(&self.members[index].record.replica);
         if is_salvaged && summary.get_last_position().epoch < self.record.epoch {
             // It may be on another disk than the one that was merged. The next epoch merges all members again.
             return self.stop(env);
@@ -180,8 +196,9 @@ impl Target {
         self.members[index].is_unproven = summary.needs_comparison
             || self.log.lineage.starts_after_position(self.log.committed, summary.get_last_position());
         let mut known_committed = summary.list_tail_proofs(&self.log.lineage, self.log.committed);
-        known_committed
-            .extend(self.record.iter_delta_starts().chain(self.salvaged_positions.iter().copied()));
+        known_committed.extend(
+            self.record.iter_delta_starts().chain(self.activation.salvaged_positions.iter().copied()),
+        );
         self.members[index].start_streaming(env, summary, &self.log, known_committed);
     }
 
@@ -219,15 +236,13 @@ impl Target {
     }
 
     pub(super) fn set_unproven_replicas(&mut self, replicas: Vec<ReplicaId>) {
-        self.has_status_change |= self.unproven_replicas != replicas;
-        self.unproven_replicas = replicas;
+        self.has_status_change |= self.activation.unproven_replicas != replicas;
+        self.activation.unproven_replicas = replicas;
     }
 
     /// Returns the members whose logs may be chosen.
     fn iter_candidate_members(&self) -> impl Iterator<Item = &MemberState> {
-        self.members
-            .iter()
-            .filter(|member| member.record.role.is_required() || self.record.is_compared(&member.record))
+        self.members.iter().filter(|member| self.get_quorum().is_candidate(&member.record))
     }
 
     pub(super) fn get_choosing_phase(&self) -> TargetPhase {

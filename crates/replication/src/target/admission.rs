@@ -83,7 +83,7 @@ impl Target {
     pub(super) fn is_starved(&self, env: &TargetEnv) -> bool {
         let wait_start = self.flows[Direction::Write as usize].get_wait_start(env.context.now);
         let mut awaited_members = self.members.iter().filter(|member| member.is_awaited());
-        !self.queues.has_logged_write()
+        !self.queues.writes.has_logged_write()
             && env.context.now >= wait_start + 2 * MAX_OVERTAKE_DURATION
             && awaited_members.all(|member| {
                 env.context
@@ -180,7 +180,7 @@ impl Target {
     /// Applies that limit in advance to a light volume that turns busy while one of its disks is late.
     pub(super) fn limit_first_burst(&mut self, env: &mut TargetEnv) {
         let (now, credits) = (env.context.now, &mut env.context.credits);
-        if self.queues.count_queued_writes() + self.log.entries.len() <= FIRST_BURST_DEPTH
+        if self.queues.writes.count_queued_writes() + self.log.entries.len() <= FIRST_BURST_DEPTH
             || self.flows[Direction::Write as usize].intensity.get_class(now) != Class::Light
         {
             return;

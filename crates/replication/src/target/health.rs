@@ -83,7 +83,7 @@ impl MemberState {
 impl Target {
     fn get_demand(&self) -> Demand {
         Demand {
-            has_reads: self.has_reads(),
+            has_reads: !self.queues.reads.is_empty(),
             blocked_since: self.flows[Direction::Write as usize].waiting_since,
         }
     }
@@ -221,7 +221,7 @@ impl Target {
         let min_full_count = if self.record.is_salvaging() { min_copies } else { 1 };
         let is_needed = usable_members.clone().count() < min_copies
             || usable_members.filter(|member| member.record.is_full()).count() < min_full_count;
-        for member in &mut self.members {
+        for member in self.members.iter_mut() {
             let is_candidate = member.record.role == Role::Syncing
                 && !member.is_awaited()
                 && member.is_complete()

@@ -172,6 +172,16 @@ impl MemberState {
         self.is_streaming() && !self.is_behind()
     }
 
+    /// Returns the last entry that is durable on the member, if it lacks no earlier write.
+    pub fn get_complete_sequence(&self) -> Option<SequenceNumber> {
+        self.is_complete().then_some(self.durable)
+    }
+
+    /// Returns the last barrier after which its session was known to stand. The local one needs no barrier.
+    pub fn get_confirmed_barrier(&self, context: &Context) -> Option<u64> {
+        self.is_complete().then(|| self.link.map_or(u64::MAX, |key| context.links.get_confirmed_barrier(key)))
+    }
+
     pub fn get_resource(&self) -> Resource {
         self.link.map_or(Resource::LocalWrites(self.disk), |key| Resource::Link(key, self.disk))
     }

@@ -3,6 +3,7 @@
 //! The target never drops a member on its own. It waits for every member that the store may require,
 //! and reports which of them keep it waiting.
 
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use voldrain_types::{FailureReason, Member, Role, VolumeRecord};
@@ -11,6 +12,39 @@ use super::member::{MemberState, SessionState};
 use super::{Stage, Target, TargetEnv};
 use crate::flow::Direction;
 use crate::message::{OpenMode, Revocation, SessionId, SessionReply};
+
+/// The members that the target contacts: all but the stale ones, unless it compares those.
+#[derive(Default)]
+pub(super) struct Members(Vec<MemberState>);
+
+impl Deref for Members {
+    type Target = Vec<MemberState>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Members {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+impl Members {
+    pub fn iter_awaited(&self) -> impl Iterator<Item = &MemberState> + Clone {
+        self.iter().filter(|member| member.is_awaited())
+    }
+
+    /// Returns the replica on this node, unless its session is closed.
+    pub fn get_local(&self) -> Option<&MemberState> {
+        self.iter().find(|member| member.link.is_none() && !member.is_closed())
+    }
+
+    pub fn has_stalled_member(&self) -> bool {
+        self.iter_awaited().any(|member| member.failure.is_some_and(FailureReason::is_stall))
+    }
+}
 
 impl Target {
     /// Follows a record of this target's epoch.

@@ -13,30 +13,28 @@ mod latency;
 mod log;
 mod member;
 mod membership;
+mod read_path;
 mod salvage;
+mod status;
 mod wait_sources;
+mod write_path;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use voldrain_storage::Operation;
 use voldrain_types::{
-    Epoch, FailureReason, LatencySummary, NodeId, PathState, Position, ReplicaId, SequenceNumber,
-    TargetPhase, TargetStatus, Timestamp, VolumeRecord,
+    Epoch, FailureReason, LatencySummary, NodeId, PathState, Position, TargetStatus, Timestamp, VolumeRecord,
 };
 
+use self::activation::Activation;
 use self::admission::Flow;
 pub(crate) use self::env::TargetEnv;
 use self::host_io::HostQueues;
 use self::log::Log;
 use self::member::MemberState;
-use crate::flow::{Class, Direction, RateLimiter};
+use self::membership::Members;
+use crate::flow::{Direction, RateLimiter};
 use crate::message::RateLimitBacklog;
-use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request, Safeguard};
-
-/// Members keep entries in memory until they hear of the commit, so a commit this large does not wait for
-/// `ReplicationConfig::commit_delay`.
-const MIN_ANNOUNCED_COMMIT_BYTES: usize = 256 << 10;
+use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -64,15 +62,9 @@ pub(crate) struct Target {
     record: Arc<VolumeRecord>,
     stage: Stage,
     started_at: Timestamp,
-    activation_time: Option<Duration>,
+    activation: Activation,
     log: Log,
-    /// The positions that a salvage has declared committed.
-    salvaged_positions: Vec<Position>,
-    /// The members whose blocks that salvage merges.
-    salvaged_replicas: Vec<ReplicaId>,
-    /// See `TargetStatus::unproven_replicas`.
-    unproven_replicas: Vec<ReplicaId>,
-    members: Vec<MemberState>,
+    members: Members,
     /// The members that the salvage has given up, until they have answered.
     unfenced_members: Vec<MemberState>,
     queues: HostQueues,
@@ -102,12 +94,9 @@ impl Target {
             record: record.clone(),
             stage: Stage::Stopped,
             started_at: context.now,
-            activation_time: None,
+            activation: Activation::default(),
             log: Log::default(),
-            salvaged_positions: Vec::new(),
-            salvaged_replicas: Vec::new(),
-            unproven_replicas: Vec::new(),
-            members: Vec::new(),
+            members: Members::default(),
             unfenced_members: (record.lifecycle.get_abandoned_members().iter())
                 .filter(|member| member.node != context.node)
                 .map(|member| MemberState::new(*member, epoch, context.now))
@@ -171,13 +160,9 @@ impl Target {
         }
     }
 
-    fn get_local_member(&self) -> Option<&MemberState> {
-        self.members.iter().find(|member| member.link.is_none() && !member.is_closed())
-    }
-
     /// Whether the local replica lacks committed writes, or may come to lack them.
     fn is_restoring(&self) -> bool {
-        self.get_local_member().is_none_or(|member| !member.is_awaited() || member.is_behind())
+        self.members.get_local().is_none_or(|member| !member.is_awaited() || member.is_behind())
     }
 
     pub fn stop(&mut self, env: &mut TargetEnv) {
@@ -232,24 +217,6 @@ impl Target {
         self.open_sessions(env);
     }
 
-    /// Logs `operation` and sends it. The caller has checked the credit of the awaited members.
-    fn append(&mut self, env: &mut TargetEnv, operation: Operation, class: Class) -> SequenceNumber {
-        let position = self.log.append(self.record.epoch, operation);
-        for member in self.members.iter_mut().filter(|member| member.is_streaming()) {
-            // Nothing slows the volume down for a member that is not awaited, so it has to keep up.
-            if !member.is_awaited() && env.context.credits.get_window(member.get_resource()).is_overflowing {
-                member.close(env, self.log.committed.sequence);
-                member.reset(env.context, None);
-                self.has_status_change = true;
-            }
-            member.send_entries_through(env, &self.log, position.sequence, class);
-        }
-        if !env.context.config.has_safeguard(Safeguard::CommittedReads) && self.record.is_initialized() {
-            env.replica.commit_known(env.context, position);
-        }
-        position.sequence
-    }
-
     /// Whether `recover volume` could continue from a member that this target does not wait for (I10).
     pub fn needs_lease(&self) -> bool {
         self.record.members.iter().any(|member| member.is_full() && !member.role.is_required())
@@ -257,26 +224,6 @@ impl Target {
 
     fn lacks_lease(&self, env: &TargetEnv) -> bool {
         !env.context.lease.is_valid(env.context.now) && self.needs_lease()
-    }
-
-    /// Whether the target may commit what all awaited members have (I3, I10).
-    fn may_commit(&self, env: &TargetEnv) -> bool {
-        self.record.iter_required_members().count() >= usize::from(self.record.min_copies)
-            && !self.lacks_lease(env)
-    }
-
-    /// Returns the number up to which all awaited members are durable, if it may be committed.
-    fn get_durable_sequence(&self, env: &TargetEnv) -> Option<SequenceNumber> {
-        if !self.may_commit(env) {
-            return None;
-        }
-        let awaited_members = self.members.iter().filter(|member| member.is_awaited());
-        let sequences = awaited_members.map(|member| member.is_complete().then_some(member.durable));
-        if env.context.config.has_safeguard(Safeguard::WaitForAllMembers) {
-            sequences.min()?
-        } else {
-            sequences.max()?
-        }
     }
 
     pub fn advance(&mut self, env: &mut TargetEnv) {
@@ -293,13 +240,13 @@ impl Target {
             }
             self.set_unproven_replicas(self.list_unproven_sources(env));
             let is_serving = durable.is_some() && !self.is_restoring();
-            if is_serving && self.activation_time.is_none() && !self.awaits_abandoned_member(env) {
+            if is_serving && self.activation.duration.is_none() && !self.awaits_abandoned_member(env) {
                 self.finish_activation(env);
             }
             if admission == Admission::Stalled
                 && is_serving
                 && self.log.entries.is_empty()
-                && !self.has_failed_member()
+                && !self.members.has_stalled_member()
             {
                 self.stage = Stage::Running(Admission::Open);
                 self.has_status_change = true;
@@ -320,99 +267,6 @@ impl Target {
         if std::mem::take(&mut self.has_status_change) {
             self.report_status(env);
         }
-    }
-
-    fn has_failed_member(&self) -> bool {
-        self.members
-            .iter()
-            .any(|member| member.is_awaited() && member.failure.is_some_and(FailureReason::is_stall))
-    }
-
-    fn commit(&mut self, env: &mut TargetEnv, sequence: SequenceNumber) {
-        // The log is about to drop these entries.
-        self.members
-            .iter_mut()
-            .for_each(|member| member.send_entries_through(env, &self.log, sequence, Class::Heavy));
-        self.flows[Direction::Write as usize].progress_at = env.context.now;
-        self.max_log_depth =
-            self.max_log_depth.saturating_add((sequence.0 - self.log.committed.sequence.0) as usize);
-        let committed_bytes = self.log.commit_through(sequence);
-        let is_announced = committed_bytes >= MIN_ANNOUNCED_COMMIT_BYTES && self.log.entries.is_empty();
-        self.committed_at = env.context.now;
-        // The local replica commits before any acknowledgement, so that later reads see the write.
-        for member in self.members.iter_mut().filter(|member| member.link.is_none() || is_announced) {
-            member.send_commit(env, sequence);
-        }
-        let copy_count =
-            self.members.iter().filter(|member| member.is_complete() && member.durable >= sequence).count();
-        assert!(
-            copy_count >= usize::from(self.record.min_copies)
-                || !env.context.config.has_safeguard(Safeguard::WaitForAllMembers),
-            "I3: volume {} would acknowledge entry {sequence} on {copy_count} copies",
-            self.record.name
-        );
-        self.acknowledge_writes(env, copy_count);
-    }
-
-    fn finish_activation(&mut self, env: &mut TargetEnv) {
-        let hold_time = env.context.now.saturating_sub(self.started_at);
-        self.activation_time = Some(hold_time);
-        self.has_status_change = true;
-        if self.record.handoff_node.is_some() {
-            env.context.outputs.push_back(Output::SwitchoverFinished { volume: self.record.id, hold_time });
-        }
-    }
-
-    /// Makes the next `advance` report the status, whether or not it has changed.
-    pub fn forget_reported_status(&mut self) {
-        self.reported_status = None;
-        self.has_status_change = true;
-    }
-
-    fn report_status(&mut self, env: &mut TargetEnv) {
-        let phase = match self.stage {
-            Stage::AwaitingHandoff(_) => TargetPhase::Activating,
-            Stage::Choosing => self.get_choosing_phase(),
-            Stage::Running(_) if self.is_restoring() => TargetPhase::Restoring,
-            Stage::Running(_) if self.activation_time.is_some() => TargetPhase::Serving,
-            Stage::Running(_) => TargetPhase::Converging,
-            Stage::Stopped => TargetPhase::Stopped,
-        };
-        let is_wait_needed = env.context.config.has_safeguard(Safeguard::ProvisionalMembership);
-        let get_status = |member: &MemberState| {
-            member.get_status(self.log.committed.sequence, member.is_awaited() || !is_wait_needed)
-        };
-        let status = TargetStatus {
-            volume: self.record.id,
-            epoch: self.record.epoch,
-            membership_version: self.record.membership_version,
-            phase,
-            is_initialized: self.record.is_initialized(),
-            members: self.members.iter().map(get_status).collect(),
-            activation_time: self.activation_time,
-            committed: self.reported_position.map(|(position, _)| position),
-            is_stalled: self.stage == Stage::Running(Admission::Stalled),
-            unproven_replicas: self.unproven_replicas.clone(),
-        };
-        if self.reported_status.as_ref() != Some(&status) {
-            self.reported_status = Some(status.clone());
-            env.context.outputs.push_back(Output::TargetStatus(status));
-        }
-    }
-
-    /// Reports the committed position of a single replica, at most once in `ReplicationConfig::commit_delay`. Returns
-    /// whether a report is pending.
-    fn update_reported_position(&mut self, env: &TargetEnv) -> bool {
-        let Some(committed) = self.get_committed().filter(|_| self.record.replica_count == 1) else {
-            return false;
-        };
-        let now = env.context.now;
-        match self.reported_position {
-            Some((position, _)) if position == committed => return false,
-            Some((_, reported_at)) if now < reported_at + env.context.config.commit_delay => return true,
-            _ => (self.reported_position, self.has_status_change) = (Some((committed, now)), true),
-        }
-        false
     }
 
     /// Returns the earliest deadline that is too urgent for the periodic tick.

@@ -73,7 +73,7 @@ impl Target {
                 member.find_delay_source(context, sent_at)
             }
             (_, _, Some(resource)) => self.find_credit_source(context, resource),
-            _ => match unconfirmed_member.filter(|_| self.queues.is_first_read_finished()) {
+            _ => match unconfirmed_member.filter(|_| self.queues.reads.is_first_read_finished()) {
                 Some(member) => WaitSource { cause: WaitCause::Link, node: member.record.node },
                 None => WaitSource { cause: WaitCause::Disk, node: context.node },
             },

@@ -1,0 +1,385 @@
+//! Host writes, from their queue through the log to their acknowledgement.
+//!
+//! Writes are numbered in arrival order, so a write that was answered `Inaccessible` while in the log
+//! still precedes its retry.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::{Bytes, BytesMut};
+use voldrain_storage::Operation;
+use voldrain_types::quorum::find_common_position;
+use voldrain_types::{HostError, HostId, SequenceNumber, Timestamp};
+
+use super::admission::QUANTUM_BYTES;
+use super::host_io::{BLOCK_BYTES, RequestTimes, get_covering_blocks};
+use super::member::MemberState;
+use super::read_path::ReadPurpose;
+use super::{Target, TargetEnv};
+use crate::Safeguard;
+use crate::flow::{Class, Direction, Turn, TurnOutcome};
+
+/// Members keep entries in memory until they hear of the commit, so a commit this large does not wait for
+/// `ReplicationConfig::commit_delay`.
+const MIN_ANNOUNCED_COMMIT_BYTES: usize = 256 << 10;
+
+/// A write, or one part of a split write or of one that covers partial blocks.
+struct QueuedWrite {
+    host: HostId,
+    host_tag: u64,
+    is_last_part: bool,
+    bytes: Range<u64>,
+    /// `None` zeroes whole blocks.
+    data: Option<Bytes>,
+    times: RequestTimes,
+}
+
+#[derive(Default)]
+pub(super) struct WritePath {
+    queued_writes: VecDeque<QueuedWrite>,
+    /// The first queued write is waiting for its read.
+    is_merging: bool,
+    /// The parts of the first queued write that are in the log.
+    unfinished_write_bytes: usize,
+    /// The host tag and the times of each write in the log.
+    logged_writes: VecDeque<(SequenceNumber, u64, RequestTimes)>,
+}
+
+impl WritePath {
+    pub fn get_oldest_arrival(&self) -> Option<Timestamp> {
+        let logged = self.logged_writes.front().map(|(.., times)| *times);
+        Some(logged.or(self.queued_writes.front().map(|write| write.times))?.queued_at)
+    }
+
+    /// Returns the data that the first queued write has yet to send.
+    pub fn get_next_length(&self) -> u64 {
+        self.queued_writes.front().and_then(|write| write.data.as_ref()).map_or(0, |data| data.len() as u64)
+    }
+
+    /// Removes each write without a sequence number that `should_return` selects, and answers its host with `error`.
+    pub fn return_queued_writes(
+        &mut self,
+        env: &mut TargetEnv,
+        error: HostError,
+        should_return: impl Fn(HostId, RequestTimes) -> bool,
+    ) {
+        if self.queued_writes.front().is_none_or(|write| should_return(write.host, write.times)) {
+            (self.is_merging, self.unfinished_write_bytes) = (false, 0);
+        }
+        self.queued_writes.retain(|write| {
+            let is_returned = should_return(write.host, write.times);
+            if is_returned && write.is_last_part {
+                env.context.respond_to_host(write.host_tag, Err(error));
+            }
+            !is_returned
+        });
+    }
+
+    /// Answers each logged write that `should_return` selects with `error`. Its entry stays in the log.
+    pub fn return_logged_writes(
+        &mut self,
+        env: &mut TargetEnv,
+        error: HostError,
+        should_return: impl Fn(RequestTimes) -> bool,
+    ) {
+        self.logged_writes.retain(|(_, tag, times)| {
+            let is_returned = should_return(*times);
+            if is_returned {
+                env.context.respond_to_host(*tag, Err(error));
+            }
+            !is_returned
+        });
+    }
+
+    pub fn count_queued_writes(&self) -> usize {
+        self.queued_writes.len()
+    }
+
+    /// Whether the log holds all parts of some write, whose commit then is progress for its host.
+    pub fn has_logged_write(&self) -> bool {
+        !self.logged_writes.is_empty()
+    }
+
+    /// Removes the first queued write, or its first `max_bytes` if it has more data.
+    fn take_write_part(&mut self, max_bytes: usize) -> Option<QueuedWrite> {
+        let write = self.queued_writes.front_mut()?;
+        let Some(data) = write.data.as_mut().filter(|data| data.len() > max_bytes) else {
+            return self.queued_writes.pop_front();
+        };
+        let (data, bytes) =
+            (data.split_to(max_bytes), write.bytes.start..write.bytes.start + max_bytes as u64);
+        write.bytes.start = bytes.end;
+        Some(QueuedWrite { is_last_part: false, bytes, data: Some(data), ..*write })
+    }
+
+    /// Queues a write of `data`, or of zeros. Its whole blocks are a part of their own, which needs no read.
+    pub fn push_write(
+        &mut self,
+        host: HostId,
+        host_tag: u64,
+        bytes: Range<u64>,
+        mut data: Option<Bytes>,
+        times: RequestTimes,
+    ) {
+        let whole_start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
+        let whole_end = (bytes.end - bytes.end % BLOCK_BYTES).max(whole_start);
+        let parts =
+            [(bytes.start..whole_start, true), (whole_start..whole_end, false), (whole_end..bytes.end, true)];
+        for (part, is_partial) in parts.into_iter().filter(|(part, _)| !part.is_empty()) {
+            let length_bytes = (part.end - part.start) as usize;
+            let data = match &mut data {
+                Some(data) => Some(data.split_to(length_bytes)),
+                None => is_partial.then(|| BytesMut::zeroed(length_bytes).freeze()),
+            };
+            let is_last_part = part.end == bytes.end;
+            self.queued_writes.push_back(QueuedWrite {
+                host,
+                host_tag,
+                is_last_part,
+                bytes: part,
+                data,
+                times,
+            });
+        }
+    }
+}
+
+impl Target {
+    /// Returns the first queued writes if they would time out in the log. In a backlog that outlasts the request
+    /// timeout, the oldest write always would, and the volume would finish none.
+    fn return_expiring_writes(&mut self, env: &mut TargetEnv) {
+        let (now, timeout) = (env.context.now, env.context.config.request_timeout);
+        let is_older = |write: &QueuedWrite, age| write.times.received_at + age < now;
+        let has_old_write =
+            self.queues.writes.queued_writes.front().is_some_and(|write| is_older(write, timeout / 2));
+        if !has_old_write || self.queues.writes.is_merging || self.queues.writes.unfinished_write_bytes > 0 {
+            return;
+        }
+        let mut max_age = timeout - self.estimate_commit_time(env);
+        let writes = &mut self.queues.writes.queued_writes;
+        // Without a younger write to take instead, only those that are almost certain to time out are returned.
+        if writes.back().is_some_and(|write| is_older(write, max_age)) {
+            max_age = (max_age + timeout) / 2;
+        }
+        while let Some(write) = writes.pop_front_if(|write| is_older(write, max_age)) {
+            if write.is_last_part {
+                env.context.respond_to_host(write.host_tag, Err(HostError::Busy));
+            }
+        }
+    }
+
+    /// Sends members the entries that they lack, and then moves queued writes into the log.
+    pub(super) fn log_queued_writes(&mut self, env: &mut TargetEnv, turn: Turn) -> TurnOutcome {
+        self.limit_first_burst(env);
+        let now = env.context.now;
+        let flow = &mut self.flows[Direction::Write as usize];
+        let (length_bytes, depth) = (
+            self.queues.get_next_length(Direction::Write),
+            self.queues.writes.queued_writes.len() + self.log.entries.len(),
+        );
+        let class = flow.intensity.classify_request(&env.context.config, now, length_bytes as usize, depth);
+        let quantum_end = flow.usage.get_bytes(now) + QUANTUM_BYTES as u64;
+        // An epoch serves nothing until its members have the whole log.
+        let resend_class = if self.activation.duration.is_none() { Class::Starved } else { class };
+        let mut is_resend_blocked = false;
+        for member in self.members.iter_mut() {
+            while member.has_unsent_entries(&self.log) {
+                let Some(class) = member.find_room(env.context, resend_class, turn) else {
+                    flow.record_refusal(turn, member.get_resource());
+                    is_resend_blocked = true;
+                    break;
+                };
+                flow.usage.add_request(now, member.send_next_entry(env, &self.log, class));
+                flow.progress_at = now;
+            }
+        }
+        if is_resend_blocked {
+            return TurnOutcome::Blocked;
+        }
+        self.return_expiring_writes(env);
+        while !self.queues.writes.is_merging
+            && !self.log.is_full(&env.context.config)
+            && (self.log.entries.len() < self.max_log_depth || !self.queues.writes.has_logged_write())
+            && !self.members.iter().any(|member| member.is_awaited() && member.is_waiting_for_space)
+            && let Some(write) = self.queues.writes.queued_writes.front()
+        {
+            if self.flows[Direction::Write as usize].usage.get_bytes(now) >= quantum_end {
+                return TurnOutcome::Yielded;
+            }
+            let blocks = get_covering_blocks(&write.bytes);
+            if !(write.bytes.start | write.bytes.end).is_multiple_of(BLOCK_BYTES) {
+                // The rest of the block comes from the store, so no uncommitted entry may change it.
+                // Later writes wait behind this one until it is merged.
+                let mut logged_blocks = self.log.entries.iter().map(|entry| entry.operation.get_blocks());
+                if !logged_blocks.any(|logged| logged.start < blocks.end && blocks.start < logged.end) {
+                    self.queues.writes.is_merging = true;
+                    self.queues.reads.push_read(
+                        env,
+                        write.host,
+                        ReadPurpose::Merge,
+                        blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES,
+                        write.times,
+                    );
+                }
+                break;
+            }
+            let is_starved = self.is_starved(env);
+            let class = if is_starved { Class::Starved } else { class };
+            let mut max_bytes = usize::MAX;
+            for member in self.members.iter().filter(|member| member.is_streaming()) {
+                if !member.needs_credit(env.context, class) {
+                    continue;
+                }
+                let window = env.context.credits.get_window(member.get_resource());
+                if window.find_room(class, turn).is_none() {
+                    self.flows[Direction::Write as usize].record_refusal(turn, member.get_resource());
+                    if turn != Turn::Unscheduled {
+                        window.mark_saturated(now);
+                    }
+                    return TurnOutcome::Blocked;
+                }
+                max_bytes = max_bytes.min(window.get_part_bytes(class));
+            }
+            let Some(write) = self.queues.writes.take_write_part(max_bytes) else { break };
+            let flow = &mut self.flows[Direction::Write as usize];
+            if self.log.entries.is_empty() {
+                flow.progress_at = now;
+            }
+            // A write counts when its last part is logged, so the volume keeps its turn until then.
+            self.queues.writes.unfinished_write_bytes += write.data.as_ref().map_or(0, Bytes::len);
+            if write.is_last_part {
+                flow.usage.add_request(now, std::mem::take(&mut self.queues.writes.unfinished_write_bytes));
+            }
+            let operation = match write.data {
+                Some(data) => Operation::Write { first_block: blocks.start, data },
+                None => Operation::Zero { first_block: blocks.start, block_count: blocks.end - blocks.start },
+            };
+            let sequence = self.append(env, operation, class);
+            if write.is_last_part {
+                self.queues.writes.logged_writes.push_back((sequence, write.host_tag, write.times));
+            }
+        }
+        TurnOutcome::Finished
+    }
+
+    /// Widens the first queued write to `whole_bytes`, whose current contents are `contents`.
+    pub(super) fn merge_partial_write(
+        &mut self,
+        env: &mut TargetEnv,
+        whole_bytes: Range<u64>,
+        contents: Result<Bytes, HostError>,
+    ) {
+        self.queues.writes.is_merging = false;
+        let Some(QueuedWrite { host_tag, bytes, data: Some(data), .. }) =
+            self.queues.writes.queued_writes.front_mut()
+        else {
+            return;
+        };
+        match contents {
+            Ok(contents) => {
+                let mut merged = BytesMut::from(contents);
+                merged[(bytes.start - whole_bytes.start) as usize..][..data.len()].copy_from_slice(data);
+                (*bytes, *data) = (whole_bytes, merged.freeze());
+            }
+            Err(error) => {
+                env.context.respond_to_host(*host_tag, Err(error));
+                while self.queues.writes.queued_writes.pop_front().is_some_and(|part| !part.is_last_part) {}
+            }
+        }
+    }
+
+    /// Logs `operation` and sends it. The caller has checked the credit of the awaited members.
+    pub(super) fn append(
+        &mut self,
+        env: &mut TargetEnv,
+        operation: Operation,
+        class: Class,
+    ) -> SequenceNumber {
+        let position = self.log.append(self.record.epoch, operation);
+        for member in self.members.iter_mut().filter(|member| member.is_streaming()) {
+            // Nothing slows the volume down for a member that is not awaited, so it has to keep up.
+            if !member.is_awaited() && env.context.credits.get_window(member.get_resource()).is_overflowing {
+                member.close(env, self.log.committed.sequence);
+                member.reset(env.context, None);
+                self.has_status_change = true;
+            }
+            member.send_entries_through(env, &self.log, position.sequence, class);
+        }
+        if !env.context.config.has_safeguard(Safeguard::CommittedReads) && self.record.is_initialized() {
+            env.replica.commit_known(env.context, position);
+        }
+        position.sequence
+    }
+
+    /// Whether the target may commit what all awaited members have (I3, I10).
+    pub(super) fn may_commit(&self, env: &TargetEnv) -> bool {
+        self.record.iter_required_members().count() >= usize::from(self.record.min_copies)
+            && !self.lacks_lease(env)
+    }
+
+    /// Returns the number up to which all awaited members are durable, if it may be committed.
+    pub(super) fn get_durable_sequence(&self, env: &TargetEnv) -> Option<SequenceNumber> {
+        if !self.may_commit(env) {
+            return None;
+        }
+        let sequences = self.members.iter_awaited().map(MemberState::get_complete_sequence);
+        if env.context.config.has_safeguard(Safeguard::WaitForAllMembers) {
+            find_common_position(sequences)
+        } else {
+            sequences.max()?
+        }
+    }
+
+    pub(super) fn commit(&mut self, env: &mut TargetEnv, sequence: SequenceNumber) {
+        // The log is about to drop these entries.
+        self.members
+            .iter_mut()
+            .for_each(|member| member.send_entries_through(env, &self.log, sequence, Class::Heavy));
+        self.flows[Direction::Write as usize].progress_at = env.context.now;
+        self.max_log_depth =
+            self.max_log_depth.saturating_add((sequence.0 - self.log.committed.sequence.0) as usize);
+        let committed_bytes = self.log.commit_through(sequence);
+        let is_announced = committed_bytes >= MIN_ANNOUNCED_COMMIT_BYTES && self.log.entries.is_empty();
+        self.committed_at = env.context.now;
+        // The local replica commits before any acknowledgement, so that later reads see the write.
+        for member in self.members.iter_mut().filter(|member| member.link.is_none() || is_announced) {
+            member.send_commit(env, sequence);
+        }
+        let copy_count = self.count_copies(env, sequence);
+        self.acknowledge_writes(env, copy_count);
+    }
+
+    /// Returns on how many members the entry `sequence` is durable, and checks that it may be acknowledged.
+    fn count_copies(&self, env: &TargetEnv, sequence: SequenceNumber) -> usize {
+        let has_entry = |member: &&MemberState| member.get_complete_sequence() >= Some(sequence);
+        let copy_count = self.members.iter().filter(has_entry).count();
+        if env.context.config.has_safeguard(Safeguard::WaitForAllMembers) {
+            let name = &self.record.name;
+            assert!(
+                copy_count >= usize::from(self.record.min_copies),
+                "I3: volume {name} would acknowledge entry {sequence} on {copy_count} copies"
+            );
+            for required in self.record.iter_required_members() {
+                assert!(
+                    self.members
+                        .iter()
+                        .filter(has_entry)
+                        .any(|member| member.record.replica == required.replica),
+                    "I4: volume {name} would acknowledge entry {sequence} without {required:?}"
+                );
+            }
+        }
+        copy_count
+    }
+
+    fn acknowledge_writes(&mut self, env: &mut TargetEnv, copy_count: usize) {
+        let committed = self.log.committed.sequence;
+        while let Some((_, tag, _)) =
+            self.queues.writes.logged_writes.pop_front_if(|(sequence, ..)| *sequence <= committed)
+        {
+            env.context.statistics.single_copy_write_count +=
+                u64::from(copy_count < 2 && self.record.replica_count > 1);
+            env.context.respond_to_host(tag, Ok(Bytes::new()));
+        }
+    }
+}
