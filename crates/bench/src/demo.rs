@@ -7,7 +7,7 @@ use clap::Parser;
 
 use crate::check_history::format_summary;
 use crate::cycle::{CycleArgs, run_cycle};
-use crate::{Invocation, print_result};
+use crate::{Invocation, print_cycle_result};
 
 const CYCLE_FLAGS: &str = "patch-cycle --nodes 6 --failure-domains 3 --volumes 60 --volume-size 512KiB --hosts 4 \
     --iops 600 --probes 1 --wave-size 2 --away 2s --warm-up 1s --closed-ports";
@@ -28,5 +28,5 @@ pub fn run_demo(_: DemoArgs, invocation: &Invocation) -> Result<ExitCode> {
         format_summary(&report.history),
         report.format_worst_pause()
     );
-    print_result(invocation, &report, &text, &report.failures)
+    print_cycle_result(invocation, &report, &text)
 }

@@ -7,6 +7,7 @@ mod io;
 mod load;
 mod machine;
 mod machine_usage;
+mod monitor;
 mod testbed;
 
 use std::io::{ErrorKind, Write};
@@ -43,6 +44,8 @@ enum BenchCommand {
     PatchCycle(Box<cycle::CycleArgs>),
     Io(Box<io::IoArgs>),
     Worker(load::WorkerArgs),
+    #[command(hide = true)]
+    RestartNode(cycle::RestartNodeArgs),
 }
 
 /// Runs a benchmark to completion. Must not be called inside a tokio runtime.
@@ -50,15 +53,21 @@ pub fn run_bench(args: BenchArgs, invocation: &Invocation) -> Result<ExitCode> {
     match args.command {
         BenchCommand::PatchCycle(args) => {
             let report = cycle::run_cycle(&args, invocation.config.as_deref())?;
-            report.write_files(&args.report)?;
-            print_result(invocation, &report, &report.format_text(), &report.failures)
+            print_cycle_result(invocation, &report, &report.format_text())
         }
         BenchCommand::Io(args) => {
             let report = io::run_io(&args, invocation.config.as_deref())?;
             print_result(invocation, &report, &report.format_text(), &report.failures)
         }
         BenchCommand::Worker(args) => load::run_worker(args).map(|()| ExitCode::SUCCESS),
+        BenchCommand::RestartNode(args) => cycle::request_restart(&args).map(|()| ExitCode::SUCCESS),
     }
+}
+
+/// An interrupted run is reported, and then ends as an error.
+fn print_cycle_result(invocation: &Invocation, report: &cycle::Report, text: &str) -> Result<ExitCode> {
+    let exit_code = print_result(invocation, report, text, &report.failures)?;
+    Ok(if report.is_interrupted { ExitCode::FAILURE } else { exit_code })
 }
 
 /// Prints `value` or `text` on standard output and `failures` on standard error.

@@ -29,6 +29,13 @@ enum Counter {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MachineCounters(BTreeMap<String, BTreeMap<Counter, u64>>);
 
+pub fn list_disks() -> ProcResult<Vec<procfs::DiskStat>> {
+    let mut disks = procfs::diskstats()?;
+    // Partitions, loop devices and mapped devices have no `device`, and repeat the work of a disk.
+    disks.retain(|disk| Path::new("/sys/block").join(&disk.name).join("device").exists());
+    Ok(disks)
+}
+
 impl MachineCounters {
     /// Reads this machine's counters.
     pub fn sample() -> ProcResult<Self> {
@@ -37,9 +44,7 @@ impl MachineCounters {
         let interrupt_ticks = cpu.irq.unwrap_or_default() + cpu.softirq.unwrap_or_default();
         let busy_ticks = cpu.user + cpu.nice + cpu.system + interrupt_ticks;
         let idle_ticks = cpu.idle + cpu.iowait.unwrap_or_default();
-        let mut disks = procfs::diskstats()?;
-        // Partitions, loop devices and mapped devices have no `device`, and repeat the work of a disk.
-        disks.retain(|disk| Path::new("/sys/block").join(&disk.name).join("device").exists());
+        let disks = list_disks()?;
         let sum = |get_value: fn(&procfs::DiskStat) -> u64| disks.iter().map(get_value).sum();
         let counters = [
             (Counter::TotalTicks, busy_ticks + steal_ticks + idle_ticks),

@@ -32,6 +32,8 @@ pub enum Scenario {
     FaultMidWave,
     /// A rollout over all nodes, while volumes are created, attached, detached and deleted
     Rollout,
+    /// `rollout run` over --waves waves, the leader's machine among them. Another node is killed in mid wave
+    RolloutRun,
     /// Repair shared failure domains, balance over a tenth more nodes, then a rollout by failure domain
     Placement,
     /// Load for --duration without faults
@@ -64,6 +66,8 @@ pub enum Layout {
     Domains,
     /// Random and uneven, with some volumes that have two and three replicas in each wave
     Uneven,
+    /// The controller places the replicas and plans the waves, and its background work runs
+    Automatic,
 }
 
 /// Measure the I/O pauses of a patch cycle, beside a control run without one
@@ -76,7 +80,7 @@ pub struct CycleArgs {
     #[arg(long, value_name = "COUNT", default_value_t = 30, value_parser = clap::value_parser!(u32).range(4..))]
     pub nodes: u32,
 
-    /// The number of failure domains of the started nodes [default: 10, or one a node if uneven]
+    /// The number of failure domains of the started nodes [default: 10, or one a node if uneven or automatic]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(3..))]
     pub failure_domains: Option<u32>,
 
@@ -112,10 +116,15 @@ pub struct CycleArgs {
     #[arg(long, value_name = "COUNT", default_value_t = 10)]
     pub probes: usize,
 
-    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
-    pub waves: u32,
+    /// A request that is still not sent this long after it was due is dropped. That shortens no pause
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    pub max_backlog: Duration,
 
-    /// The nodes in a wave [default: a failure domain; a tenth of the nodes, up to 10, if uneven;
+    /// The number of waves or faults [default: 1, or 5 for rollout-run]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    waves: Option<u32>,
+
+    /// The nodes in a wave [default: a failure domain; a tenth of the nodes, up to 10, if uneven or automatic;
     /// 1 without a drain]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pub wave_size: Option<u32>,
@@ -132,10 +141,14 @@ pub struct CycleArgs {
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration)]
     pub warm_up: Duration,
 
-    /// The nodes that kill-mid-wave kills in the last wave, or that get --fault. For --fault also a
-    /// controller, an etcd member or `leader` [default: a node on which the fewest volumes depend alone]
+    /// The nodes that are killed in mid wave, or that get --fault. `worst` is the node on which the most volumes depend
+    /// alone. For --fault also a controller, an etcd member or `leader` [default: the one on which the fewest do]
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     pub victim: Vec<String>,
+
+    /// An argument for the `rollout run` of rollout-run, such as --settle-time=2s. May be repeated
+    #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true)]
+    pub rollout_option: Vec<String>,
 
     /// Skip the control run
     #[arg(long)]
@@ -162,6 +175,10 @@ pub struct CycleArgs {
 }
 
 impl CycleArgs {
+    pub fn get_wave_count(&self) -> usize {
+        self.waves.map_or(if self.scenario == Scenario::RolloutRun { 5 } else { 1 }, |count| count as usize)
+    }
+
     pub fn get_duration(&self) -> Duration {
         self.duration.unwrap_or(Duration::from_secs(if self.fault.fault.is_some() { 30 } else { 60 }))
     }
@@ -185,7 +202,7 @@ pub struct FaultOptions {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ReportOptions {
-    /// Write report.json, report.html and timeline.svg into this directory
+    /// Write report.json, report.txt, report.html and timeline.svg into this directory
     #[arg(long, value_name = "DIR")]
     pub report_dir: Option<PathBuf>,
 }

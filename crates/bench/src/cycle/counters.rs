@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use serde::Serialize;
-use voldrain_api::{Client, ClusterSummary, NodeQuery};
+use voldrain_api::{Client, ClusterSummary, Node, NodeQuery};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Counts {
@@ -41,13 +41,20 @@ pub struct CounterSampler {
     samples: HashMap<String, Counts>,
     /// Distinguishes two terms of one controller.
     pub leader_term: u32,
+    /// The latest sample, like `nodes`.
     pub summary: ClusterSummary,
+    pub nodes: Vec<Node>,
 }
 
 impl CounterSampler {
     /// Samples the counters and returns their totals. A process must be sampled before it stops.
     pub async fn sample_counts(&mut self, client: &Client) -> Result<Counts> {
-        self.summary = client.get_cluster().await?;
+        let summary = client.get_cluster().await?;
+        // A leader's counters start at zero.
+        if summary.counters.store_transaction_count < self.summary.counters.store_transaction_count {
+            self.leader_term += 1;
+        }
+        self.summary = summary;
         let counters = self.summary.counters;
         let leader_counts = Counts {
             store_transaction_count: counters.store_transaction_count,
@@ -58,7 +65,8 @@ impl CounterSampler {
             ..Counts::default()
         };
         let leader_key = format!("{}/{}", self.summary.leader, self.leader_term);
-        let node_samples = client.list_nodes(&NodeQuery::default()).await?.into_iter().map(|node| {
+        self.nodes = client.list_nodes(&NodeQuery::default()).await?;
+        let node_samples = self.nodes.iter().map(|node| {
             let (catch_up_bytes, single_copy_write_count) =
                 (node.catch_up_bytes, node.single_copy_write_count);
             let counts = Counts { catch_up_bytes, single_copy_write_count, ..Counts::default() };
@@ -68,9 +76,12 @@ impl CounterSampler {
             let sample = self.samples.entry(key).or_default();
             *sample = sample.combine(counts, u64::max);
         }
-        Ok(self
-            .samples
+        Ok(self.get_totals())
+    }
+
+    pub fn get_totals(&self) -> Counts {
+        self.samples
             .values()
-            .fold(Counts::default(), |total, sample| total.combine(*sample, u64::saturating_add)))
+            .fold(Counts::default(), |total, sample| total.combine(*sample, u64::saturating_add))
     }
 }

@@ -1,57 +1,20 @@
 //! The fault scenarios: a control period, the fault and its end, alone or while a wave is away.
 
-use std::cmp::Reverse;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tokio::time::sleep;
-use voldrain_api::{Condition, Volume};
+use voldrain_api::Condition;
 
 use super::fault_report::{FAULT_PHASE, FaultReport, RECOVERY_PHASE};
 use super::run::Run;
-use super::wave::rank_victims;
 use crate::testbed::{ActiveFault, Fault, log_progress};
 
-/// The value of `--victim` that stands for the leading controller.
-const LEADER_NAME: &str = "leader";
-
-fn count_shared_volumes(volumes: &[Volume], nodes: [&str; 2]) -> usize {
-    let has_replica =
-        |volume: &Volume, node: &str| volume.replicas.iter().any(|replica| replica.node == node);
-    volumes.iter().filter(|volume| nodes.iter().all(|node| has_replica(volume, node))).count()
-}
-
 impl Run<'_> {
-    /// Returns the daemons that `--victim` names, or else `count` nodes outside `wave`.
-    pub async fn choose_victims(
-        &self,
-        volumes: &[Volume],
-        wave: &[String],
-        count: usize,
-    ) -> Result<Vec<String>> {
-        let mut victims = self.args.victim.clone();
-        if victims.is_empty() {
-            let mut candidates = rank_victims(volumes, wave);
-            // A cut between nodes that share no volume would affect no I/O.
-            if let Some((first, others)) = candidates.split_first_mut() {
-                others.sort_by_cached_key(|node| Reverse(count_shared_volumes(volumes, [first, node])));
-            }
-            candidates.truncate(count);
-            return Ok(candidates);
-        }
-        for victim in &mut victims {
-            ensure!(!wave.contains(victim), "--victim {victim} is in the wave {wave:?}");
-            if victim == LEADER_NAME {
-                *victim = self.testbed.client.get_cluster().await?.leader;
-            }
-        }
-        Ok(victims)
-    }
-
     pub async fn run_faults_alone(&mut self, fault: Fault) -> Result<()> {
-        for _ in 0..self.args.waves {
+        for _ in 0..self.args.get_wave_count() {
             let volumes = self.list_volumes().await?;
-            let victims = self.choose_victims(&volumes, &[], fault.get_default_victim_count()).await?;
+            let victims = self.choose_victims(&volumes, &[], &[], fault.get_default_victim_count()).await?;
             self.run_warm_up(&volumes, &victims).await?;
             self.run_fault(fault, victims, &[]).await?;
             self.begin_phase("catch-up").await?;

@@ -5,6 +5,7 @@ use maud::{DOCTYPE, Markup, html};
 use super::charts::{render_pause_distribution, render_timeline};
 use super::report::Report;
 use super::text::{LATENCY_HEADER, PAUSE_HEADER};
+use super::time_table::{TIME_HEADER, TIME_TITLE, list_time_rows};
 
 const STYLE: &str = "body { font: 15px/1.45 sans-serif; max-width: 900px; margin: 2em auto; padding: 0 1em } \
     table { border-collapse: collapse; width: 100%; margin: 1em 0 } \
@@ -38,6 +39,11 @@ pub fn render_page(report: &Report) -> Markup {
                 table { @for (name, value) in report.list_facts() { tr { th { (name) } td { (value) } } } }
                 (render_timeline(&report.measurements))
                 (render_pause_distribution(&report.measurements))
+                @if !report.steps.is_empty() {
+                    h2 { (TIME_TITLE) }
+                    (render_table(&TIME_HEADER, list_time_rows(&report.steps)))
+                    @for step in &report.steps { p { (step.describe_tail()) } }
+                }
                 h2 { "Pause of each volume, in milliseconds" }
                 p {
                     "A pause is the longest span in which a request was due and none of its kind completed. "

@@ -70,7 +70,7 @@ pub fn choose_waves(
         (Layout::Domains, Some(size)) => {
             list_domains(locations).concat().chunks(size).map(Vec::from).collect()
         }
-        (Layout::Uneven, size) => {
+        (Layout::Uneven | Layout::Automatic, size) => {
             let size = size.unwrap_or((locations.len() / 10).clamp(1, 10));
             Vec::from_iter(0..locations.len()).chunks(size).map(Vec::from).collect()
         }
@@ -84,7 +84,7 @@ pub fn choose_waves(
     Ok(waves.into_iter().cycle().take(wave_count).collect())
 }
 
-/// Returns each volume's node indexes. The first is its target.
+/// Returns each volume's node indexes, or none if the controller places it. The first is its target.
 pub fn place_replicas(
     locations: &[NodeLocation],
     layout: Layout,
@@ -92,6 +92,9 @@ pub fn place_replicas(
     volume_count: usize,
     random: &mut impl Rng,
 ) -> Result<Vec<Vec<usize>>> {
+    if layout == Layout::Automatic {
+        return Ok(vec![Vec::new(); volume_count]);
+    }
     let domain_count = list_domains(locations).len();
     ensure!(
         domain_count >= REPLICA_COUNT,
@@ -106,7 +109,7 @@ pub fn place_replicas(
         let mut nodes: Vec<usize> = match (forced_overlaps.next(), layout) {
             (Some((wave, overlap)), _) => wave.choose_multiple(random, overlap).copied().collect(),
             (None, Layout::Domains) => vec![index % locations.len()],
-            (None, Layout::Uneven) => Vec::new(),
+            (None, _) => Vec::new(),
         };
         while nodes.len() < REPLICA_COUNT {
             let node = weights.sample(random);

@@ -5,24 +5,32 @@ mod charts;
 mod counters;
 mod fault;
 mod fault_report;
+mod finish;
 mod html;
 mod layout;
+mod long_pauses;
+mod machine_report;
+mod node_timing;
 mod phase;
 mod placement;
 mod placement_report;
+mod progress;
 mod report;
 mod report_files;
 mod rollout;
+mod rollout_run;
 mod run;
 mod slow_volumes;
 mod statistics;
 mod text;
+mod time_table;
+mod victims;
 mod wave;
 
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rand::prelude::*;
 use voldrain_api::VolumeQuery;
 use voldrain_types::BLOCK_SIZE;
@@ -30,11 +38,13 @@ use voldrain_types::BLOCK_SIZE;
 pub use self::args::CycleArgs;
 use self::args::{Layout, Scenario};
 use self::layout::NodeLocation;
+use self::progress::run_with_progress;
 pub use self::report::Report;
 use self::report::{Settings, Setup};
+pub use self::rollout_run::{RestartNodeArgs, request_restart};
 use self::run::Run;
-use crate::load::{Load, PROBE_INTERVAL, create_skewed_workloads};
-use crate::testbed::{FaultLog, Testbed, log_progress, run_on_testbed};
+use crate::load::{LoadPlan, PROBE_INTERVAL, create_skewed_workloads};
+use crate::testbed::{FaultLog, INTERRUPTION_MESSAGE, Testbed, log_progress, run_on_testbed};
 
 const VOLUMES_PER_NODE: usize = 150;
 const VOLUMES_PER_HOST: usize = 30;
@@ -49,7 +59,7 @@ pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
-    let default_domain_count = if args.layout == Layout::Uneven { args.nodes } else { DEFAULT_DOMAIN_COUNT };
+    let default_domain_count = if args.layout == Layout::Domains { DEFAULT_DOMAIN_COUNT } else { args.nodes };
     let domain_count = args.failure_domains.unwrap_or(default_domain_count.min(args.nodes));
     ensure!(
         args.scenario != Scenario::Placement
@@ -60,8 +70,11 @@ pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
     );
     let mut options = args.cluster.clone();
     options.isolate |= args.fault.fault.is_some();
-    run_on_testbed(config, &options, args.nodes, domain_count, async |testbed| {
-        run_scenario(args, testbed).await
+    run_on_testbed(config, &options, &args.worker, args.nodes, domain_count, async |testbed| {
+        let report = run_scenario(args, testbed).await?;
+        // The removal of many volumes takes a while, and may be interrupted.
+        report.write_files(&args.report)?;
+        Ok(report)
     })
 }
 
@@ -70,6 +83,7 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     if !is_steady {
         testbed.check_restart_options(&args.restart)?;
     }
+    let monitors = testbed.start_monitors().await?;
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut random = StdRng::seed_from_u64(seed);
     let nodes = testbed.list_usable_nodes().await?.into_iter();
@@ -77,10 +91,10 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
         nodes.map(|node| NodeLocation { node: node.name, failure_domain: node.failure_domain }).collect();
     layout::sort_locations(&mut locations);
     let default_wave_size = (!args.scenario.has_drain()
-        && !matches!(args.scenario, Scenario::Rollout | Scenario::Placement))
+        && !matches!(args.scenario, Scenario::Rollout | Scenario::RolloutRun | Scenario::Placement))
     .then_some(1);
     let wave_size = args.wave_size.or(default_wave_size).map(|size| size as usize);
-    let wave_count = if args.scenario == Scenario::Fault { 1 } else { args.waves as usize };
+    let wave_count = if args.scenario == Scenario::Fault { 1 } else { args.get_wave_count() };
     let waves = layout::choose_waves(&locations, args.layout, wave_size, wave_count)?;
     let node_count = locations.len();
     let (layout, cordon) = match args.scenario {
@@ -104,13 +118,22 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     let workloads = create_skewed_workloads(volume_count, args.iops.into(), args.mix, &mut random);
     let working_sets = args.working_set.divide_working_set(args.volume_size, &workloads)?;
 
+    // Background repair would undo a layout that the benchmark has chosen.
+    if layout != Layout::Automatic {
+        testbed.set_background_paused(true).await?;
+    }
     let mut fault_log = FaultLog::start(&testbed.client).await?;
     log_progress(format_args!(
         "creating {volume_count} volumes of {} for {host_count} hosts",
         args.volume_size
     ));
     let start_time = Instant::now();
-    testbed.create_volumes("fleet", args.volume_size.as_u64(), placements).await?;
+    run_with_progress(
+        &testbed.client,
+        None,
+        testbed.create_volumes("fleet", args.volume_size.as_u64(), placements),
+    )
+    .await?;
     let create_s = start_time.elapsed().as_secs_f64();
     let start_time = Instant::now();
     let query = VolumeQuery { search: Some(testbed.get_name("fleet")), ..VolumeQuery::default() };
@@ -120,23 +143,33 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     log_progress("connecting the hosts");
     let start_time = Instant::now();
     let probe_iops = (args.probes * layout::Group::ALL.len()) as f64 / PROBE_INTERVAL.as_secs_f64();
-    let mut load = Load::connect(
-        &volumes,
-        testbed.host_secret.as_deref(),
-        f64::from(args.iops) + probe_iops,
-        seed,
-        &args.worker,
-    )
-    .await?;
-    load.covers_nodes |= testbed.is_isolated();
+    let rates = Vec::from_iter(
+        workloads.iter().map(|workload| workload.get_iops() + probe_iops / volume_count as f64),
+    );
+    let plan =
+        LoadPlan { volumes: &volumes, rates: &rates, host_secret: testbed.host_secret.as_deref(), seed };
+    let load = run_with_progress(&testbed.client, None, testbed.connect_load(plan, &args.worker)).await?;
     let connect_s = start_time.elapsed().as_secs_f64();
     let start_time = Instant::now();
     load.set_working_sets(&working_sets).await?;
     if !args.no_prefill {
         log_progress("writing the working set");
-        load.prefill_volumes().await?;
+        run_with_progress(
+            &testbed.client,
+            Some(&load),
+            load.write_blocks(working_sets.iter().copied().map(Some)),
+        )
+        .await?;
     }
-    let setup = Setup { create_s, list_s, connect_s, prefill_s: start_time.elapsed().as_secs_f64() };
+    let setup = Setup {
+        create_s,
+        list_s,
+        connect_s,
+        prefill_s: start_time.elapsed().as_secs_f64(),
+        read_back_s: 0.0,
+        replaced_replica_count: testbed.replaced_replica_count.get(),
+        missing_association_count: load.get_connections().missing_count,
+    };
     testbed.evict_cache().await?;
     fault_log.read_new_events(&testbed.client).await?;
     let settings = Settings {
@@ -154,16 +187,38 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
         probes_per_group: args.probes,
     };
 
-    let mut run = Run::start(args, testbed, load, query, workloads, random).await?;
+    let wave_size = waves[0].len();
+    let mut waves = Vec::from_iter(waves.iter().map(get_names));
+    if layout == Layout::Automatic && args.scenario.has_drain() {
+        let (mut planned_waves, control_plane_nodes) = testbed.plan_waves(wave_size, args).await?;
+        planned_waves.sort_by_key(|wave| wave.iter().any(|node| control_plane_nodes.contains(node)));
+        waves = planned_waves.into_iter().cycle().take(wave_count).collect();
+    }
+
+    let mut run = Run::start(args, testbed, load.clone(), query, workloads, random).await?;
     run.failures.extend(fault_log.describe_false_failures("in the prefill", &[]));
-    let outcome = match (args.scenario, args.fault.fault) {
-        (Scenario::Fault, Some(fault)) => run.run_faults_alone(fault).await,
-        (Scenario::Rollout, _) => run.run_rollout(waves[0].len()).await,
-        _ if let Some(cordon) = &cordon => run.run_placement(cordon, waves[0].len()).await,
-        _ if is_steady => run.run_steady_load().await,
-        _ => run.run_waves(waves.iter().map(get_names).collect()).await,
+    // The record of the set-up is not reported.
+    monitors.take_record().await;
+    testbed.interruption.defer_next_signal();
+    let measurement = async {
+        let scenario = async {
+            match (args.scenario, args.fault.fault) {
+                (Scenario::Fault, Some(fault)) => run.run_faults_alone(fault).await,
+                (Scenario::Rollout, _) => run.run_rollout(wave_size).await,
+                (Scenario::RolloutRun, _) => run.run_rollout_command(wave_size).await,
+                _ if let Some(cordon) = &cordon => run.run_placement(cordon, wave_size).await,
+                _ if is_steady => run.run_steady_load().await,
+                _ => run.run_waves(waves).await,
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = scenario => outcome,
+            () = testbed.interruption.wait_for_signal() => Err(anyhow!(INTERRUPTION_MESSAGE)),
+        };
+        // A scenario that fails or is interrupted still gets its read-back and its report.
+        run.failures
+            .extend(outcome.err().map(|error| format!("{error:#}")).inspect(|message| log_progress(message)));
+        run.finish(settings, setup, &monitors).await
     };
-    // A scenario that fails still gets its read-back and its report.
-    run.failures.extend(outcome.err().map(|error| format!("{error:#}")));
-    run.finish(settings, setup).await
+    run_with_progress(&testbed.client, Some(&load), measurement).await
 }

@@ -8,6 +8,10 @@ use voldrain_api::Volume;
 use super::layout::Group;
 use crate::load::PhaseResult;
 
+pub const AWAY_PHASE: &str = "away";
+pub const NODE_FAILURE_PHASE: &str = "node-failure";
+pub const ROLLOUT_PHASE: &str = "rollout";
+
 /// What a wave does to each volume.
 #[derive(Debug, Default)]
 pub struct WaveImpact {
@@ -34,6 +38,12 @@ pub struct Phase {
     pub duration: Duration,
     /// The associations that hosts had established when the phase began.
     pub connection_count: u64,
+}
+
+impl Phase {
+    pub fn get_unix_period(&self) -> std::ops::Range<Duration> {
+        self.start_unix_time..self.start_unix_time + self.duration
+    }
 }
 
 pub type PhaseData<'a> = (&'a Phase, &'a PhaseResult);

@@ -8,15 +8,16 @@ use tokio::time::sleep;
 use voldrain_api::{LabelRequest, Node, RebalanceRequest, Volume};
 
 use super::layout::NodeLocation;
+use super::phase::ROLLOUT_PHASE;
 use super::placement_report::PlacementReport;
 use super::run::Run;
-use crate::testbed::{STEP_TIMEOUT, Testbed, log_progress};
+use crate::testbed::{Testbed, log_progress};
 
 /// One node in this many starts empty, which adds a tenth.
 const NEW_NODE_DIVISOR: usize = 11;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Pauses background work and cordons the new nodes, which it removes from `locations`. The others each get a
+/// Cordons the new nodes, which it removes from `locations`. The others each get a
 /// failure domain of their own there, so that the layout ignores the real ones.
 pub async fn prepare_fleet(testbed: &Testbed, locations: &mut Vec<NodeLocation>) -> Result<LabelRequest> {
     let volume_count = testbed.client.list_volumes(&Default::default()).await?.len();
@@ -29,7 +30,6 @@ pub async fn prepare_fleet(testbed: &Testbed, locations: &mut Vec<NodeLocation>)
     let nodes = new_nodes.into_iter().map(|location| location.node).collect();
     let cordon = LabelRequest { nodes, label: testbed.get_name("new"), reason: None };
     testbed.client.cordon(&cordon).await?;
-    testbed.set_background_paused(true).await?;
     Ok(cordon)
 }
 
@@ -81,7 +81,7 @@ impl Run<'_> {
         let misplaced_count = count_misplaced_replicas(&self.list_volumes().await?, &nodes);
         ensure!(misplaced_count == 0, "{misplaced_count} replicas still share a failure domain");
 
-        self.begin_phase("rollout").await?;
+        self.begin_phase(ROLLOUT_PHASE).await?;
         self.drive_rollout(&names, domain_size).await?;
         let delta_count = self.sample_counts().await?.delta_count - initial_counters.delta_count;
         ensure!(delta_count == 0, "the rollout needed {delta_count} delta replicas");
@@ -90,21 +90,21 @@ impl Run<'_> {
 
     /// Measures until no background move is left. Returns the leader's count of moves, and the seconds.
     async fn measure_replica_moves(&mut self, phase: &'static str) -> Result<(u64, f64)> {
-        let client = &self.testbed.client;
+        let (client, timeout) = (&self.testbed.client, self.testbed.step_timeout);
         self.begin_phase(phase).await?;
         let start_time = Instant::now();
-        let (mut move_count, mut deadline) = (0, start_time + STEP_TIMEOUT);
+        let (mut move_count, mut deadline) = (0, start_time + timeout);
         loop {
             let state = client.get_background().await?;
             let count = client.get_cluster().await?.counters.replica_move_count;
             if std::mem::replace(&mut move_count, count) != count {
-                deadline = Instant::now() + STEP_TIMEOUT;
+                deadline = Instant::now() + timeout;
             }
             if !state.balancing && state.replica_move_count + state.shared_domain_volume_count == 0 {
                 self.end_phase().await?;
                 return Ok((move_count, start_time.elapsed().as_secs_f64()));
             }
-            ensure!(Instant::now() < deadline, "no replica move started for {STEP_TIMEOUT:?}: {state:?}");
+            ensure!(Instant::now() < deadline, "no replica move started for {timeout:?}: {state:?}");
             sleep(POLL_INTERVAL).await;
         }
     }

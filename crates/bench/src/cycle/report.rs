@@ -11,9 +11,13 @@ use super::args::{Layout, Scenario};
 use super::counters::Counts;
 use super::fault_report::FaultReport;
 use super::layout::{Group, count_overlap};
-use super::phase::Phase;
+use super::long_pauses::LongPause;
+use super::machine_report::MachineReport;
+use super::phase::{Phase, ROLLOUT_PHASE};
 use super::placement_report::PlacementReport;
+use super::rollout_run::RolloutRunReport;
 use super::slow_volumes::SlowVolume;
+use super::time_table::StepReport;
 use crate::load::{Mix, PhaseResult, Quantiles};
 use crate::machine::Machine;
 use crate::machine_usage::MachineUsage;
@@ -44,6 +48,11 @@ pub struct Setup {
     pub list_s: f64,
     pub connect_s: f64,
     pub prefill_s: f64,
+    pub read_back_s: f64,
+    /// The replicas that are not on their planned node, because that took none.
+    pub replaced_replica_count: u64,
+    /// The associations that hosts lacked when the load started.
+    pub missing_association_count: u64,
 }
 
 /// A distribution that the controller measured.
@@ -82,6 +91,8 @@ pub struct WaveReport {
     pub overlapping_volume_count: usize,
     /// Volumes with all replicas in the wave.
     pub trapped_volume_count: usize,
+    /// Volumes whose only full replica outside the wave is on the victim.
+    pub dependent_volume_count: usize,
     pub drain: Option<DrainReport>,
     pub retire_s: Option<f64>,
     /// From the return of the last node until all its replicas are in sync.
@@ -121,20 +132,6 @@ pub struct Cell {
     pub latency: Quantiles,
 }
 
-/// One of the longest pauses, with what is needed to look for its cause.
-#[derive(Clone, Debug, Serialize)]
-pub struct LongPause {
-    pub pause_ms: f64,
-    pub volume: String,
-    pub wave: usize,
-    pub phase: &'static str,
-    pub group: Group,
-    pub absent_replica_count: usize,
-    /// Before the wave.
-    pub target_node: String,
-    pub replica_nodes: Vec<String>,
-}
-
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct TimelinePoint {
     pub time_s: f64,
@@ -153,6 +150,10 @@ pub struct Measurement {
     pub bytes_per_second: f64,
     pub worst_pause_ms: f64,
     pub longest_pauses: Vec<LongPause>,
+    /// The longest pause that no machine caused.
+    pub longest_product_pause: Option<LongPause>,
+    /// The requests that exceeded `--max-backlog`. They are not in the latencies.
+    pub dropped_request_count: u64,
     pub slowest_volumes: Vec<SlowVolume>,
     pub machine_usage: MachineUsage,
     pub cells: Vec<Cell>,
@@ -178,6 +179,7 @@ pub struct Measurements {
 pub struct Report {
     /// Empty if the run passed.
     pub failures: Vec<String>,
+    pub is_interrupted: bool,
     pub settings: Settings,
     pub machine: Machine,
     pub setup: Setup,
@@ -191,7 +193,10 @@ pub struct Report {
     pub placement: Option<PlacementReport>,
     pub daemon_usage: Option<DaemonUsage>,
     pub waves: Vec<WaveReport>,
+    pub steps: Vec<StepReport>,
+    pub machines: MachineReport,
     pub faults: Vec<FaultReport>,
+    pub rollout: Option<RolloutRunReport>,
     #[serde(flatten)]
     pub measurements: Measurements,
 }
@@ -217,8 +222,16 @@ impl Report {
     }
 
     pub(super) fn check_pause_limit(&mut self) {
-        let pause_ms = self.measurements.run.worst_pause_ms;
-        if self.settings.scenario.is_planned() && pause_ms > PAUSE_LIMIT_MS {
+        let run = &self.measurements.run;
+        let pause_ms = match self.settings.scenario {
+            Scenario::RolloutRun => {
+                let cells = run.cells.iter().filter(|cell| cell.phase == ROLLOUT_PHASE);
+                cells.map(|cell| cell.pause.max_ms).fold(0.0, f64::max)
+            }
+            scenario if scenario.is_planned() => run.worst_pause_ms,
+            _ => return,
+        };
+        if pause_ms > PAUSE_LIMIT_MS {
             self.failures
                 .push(format!("a volume paused for {pause_ms:.0} ms, more than {PAUSE_LIMIT_MS} ms"));
         }

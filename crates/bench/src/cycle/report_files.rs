@@ -1,4 +1,4 @@
-//! Saves a report as JSON, HTML and SVG.
+//! Saves a report as JSON, text, HTML and SVG.
 
 use anyhow::{Context, Result};
 
@@ -10,6 +10,7 @@ impl Report {
         let Some(directory) = &options.report_dir else { return Ok(()) };
         let files = [
             ("report.json", serde_json::to_string(self)?),
+            ("report.txt", self.format_text()),
             ("report.html", super::html::render_page(self).into_string()),
             ("timeline.svg", super::charts::render_timeline(&self.measurements).into_string()),
         ];

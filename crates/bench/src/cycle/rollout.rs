@@ -10,9 +10,10 @@ use voldrain_api::{
     SetVolumeRequest, Volume,
 };
 
+use super::phase::ROLLOUT_PHASE;
 use super::run::Run;
 use crate::load::{LoadOptions, VerifiedLoad};
-use crate::testbed::{Outage, STEP_TIMEOUT, Testbed, log_progress};
+use crate::testbed::{Outage, Testbed, log_progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -27,7 +28,7 @@ async fn churn_volume(testbed: &Testbed, round: u64, busy_volume: &Volume) -> Re
     client.set_volume(&volume.name, &SetVolumeRequest { shared: Some(true), ..Default::default() }).await?;
     client.attach(&volume.name, &AttachRequest { host_nqn: host_nqn.clone() }).await?;
     testbed.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
-    load.wait_for_requests(50, STEP_TIMEOUT).await?;
+    load.wait_for_requests(50, testbed.step_timeout).await?;
     load.finish().await?;
     for host_nqn in [host_nqn, volume.attachments[0].host_nqn.clone()] {
         client.detach(&volume.name, &DetachRequest { host_nqn, force: false }).await?;
@@ -43,7 +44,7 @@ impl Run<'_> {
         let nodes: Vec<String> =
             testbed.list_usable_nodes().await?.into_iter().map(|node| node.name).collect();
         self.run_warm_up(&volumes, &nodes).await?;
-        self.begin_phase("rollout").await?;
+        self.begin_phase(ROLLOUT_PHASE).await?;
         let is_finished = Cell::new(false);
         let churn = async {
             let mut round = 0;
@@ -72,7 +73,7 @@ impl Run<'_> {
         client
             .start_rollout(&RolloutRequest { label: label.clone(), wave_size, nodes, ..Default::default() })
             .await?;
-        let mut deadline = Instant::now() + STEP_TIMEOUT;
+        let mut deadline = Instant::now() + testbed.step_timeout;
         loop {
             let rollout = client.get_rollout(&label).await?;
             match rollout.state {
@@ -104,7 +105,7 @@ impl Run<'_> {
                     .update_rollout(&label, &RolloutAction::CommandSucceeded { node, runner: None })
                     .await?;
             }
-            deadline = Instant::now() + STEP_TIMEOUT;
+            deadline = Instant::now() + testbed.step_timeout;
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::rc::Rc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::rngs::StdRng;
@@ -14,12 +14,13 @@ use super::args::CycleArgs;
 use super::counters::{CounterSampler, Counts};
 use super::fault_report::FaultReport;
 use super::layout;
+use super::node_timing::{Step, StepTiming};
 use super::phase::{Phase, WaveImpact};
 use super::placement_report::PlacementReport;
-use super::report::{Measurements, Report, Settings, Setup, WaveReport};
-use super::slow_volumes::add_waits;
-use super::statistics::summarize_phases;
+use super::report::WaveReport;
+use super::rollout_run::RolloutRunReport;
 use crate::load::{Load, PhasePlan, VolumePhasePlan, Workload};
+use crate::monitor::get_unix_time;
 use crate::testbed::{DaemonUsage, FaultLog, Testbed, log_progress};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,14 +36,16 @@ pub struct Run<'a> {
     pub failures: Vec<String>,
     pub churned_volume_count: u64,
     pub placement: Option<PlacementReport>,
+    pub rollout: Option<RolloutRunReport>,
+    pub timings: Vec<StepTiming>,
     /// Measured during the control run.
     pub daemon_usage: Option<DaemonUsage>,
-    load: Load,
+    pub load: Load,
+    pub initial_counts: Counts,
+    pub fault_log: FaultLog,
     query: VolumeQuery,
     workloads: Vec<Workload>,
     impact: Rc<WaveImpact>,
-    initial_counts: Counts,
-    fault_log: FaultLog,
 }
 
 impl<'a> Run<'a> {
@@ -68,6 +71,8 @@ impl<'a> Run<'a> {
             failures: Vec::new(),
             churned_volume_count: 0,
             placement: None,
+            rollout: None,
+            timings: Vec::new(),
             daemon_usage: None,
             load,
             query,
@@ -82,7 +87,16 @@ impl<'a> Run<'a> {
 
     pub async fn sample_counts(&mut self) -> Result<Counts> {
         self.fault_log.read_new_events(&self.testbed.client).await?;
-        self.sampler.sample_counts(&self.testbed.client).await
+        let counts = self.sampler.sample_counts(&self.testbed.client).await?;
+        let is_current =
+            |timing: &&mut StepTiming| timing.step == Step::CatchUp && timing.wave_index == self.waves.len();
+        for timing in
+            self.timings.last_mut().filter(is_current).into_iter().flat_map(|timing| &mut timing.nodes)
+        {
+            let node = self.sampler.nodes.iter().find(|node| node.name == timing.node);
+            timing.work = node.map_or(0, |node| node.catch_up_bytes).max(timing.work);
+        }
+        Ok(counts)
     }
 
     /// Samples the counters once every node has sent a heartbeat with its current ones.
@@ -107,7 +121,9 @@ impl<'a> Run<'a> {
             .collect();
         self.impact =
             Rc::new(WaveImpact { volumes: volumes.to_vec(), absent_nodes, groups, overlaps, probes });
-        self.push_phase(None, false, PhasePlan { volumes: plans, ..PhasePlan::default() }).await?;
+        let max_backlog = Some(self.args.max_backlog);
+        self.push_phase(None, false, PhasePlan { volumes: plans, max_backlog, ..PhasePlan::default() })
+            .await?;
         sleep(self.args.warm_up).await;
         Ok(())
     }
@@ -138,22 +154,26 @@ impl<'a> Run<'a> {
         is_control: bool,
         plan: PhasePlan,
     ) -> Result<()> {
-        let connection_count = self.load.begin_phase(&plan).await?.connection_count;
         let start_time = Instant::now();
         if let Some(previous) = self.phases.last_mut() {
             previous.duration = start_time - previous.start_time;
         }
+        // An interruption must not leave the load with more phases than the run.
         let (wave_index, impact, duration) = (self.waves.len(), self.impact.clone(), Duration::ZERO);
+        let (start_unix_time, connection_count) = (get_unix_time(), 0);
         self.phases.push(Phase {
             name,
             is_control,
             wave_index,
             impact,
             start_time,
-            start_unix_time: SystemTime::UNIX_EPOCH.elapsed()?,
+            start_unix_time,
             duration,
             connection_count,
         });
+        self.load.begin_phase(&plan).await?;
+        let index = self.phases.len() - 1;
+        self.phases[index].connection_count = self.load.get_connections().established_count;
         Ok(())
     }
 
@@ -193,54 +213,5 @@ impl<'a> Run<'a> {
         self.end_phase().await?;
         self.daemon_usage = usage_meter.map(|meter| meter.read_usage());
         self.testbed.wait_until(Condition::VolumesHealthy).await
-    }
-
-    pub async fn finish(mut self, settings: Settings, setup: Setup) -> Result<Report> {
-        self.end_phase().await?;
-        let counts = self.sample_settled_counts().await?.get_increase_since(self.initial_counts);
-        if counts.single_copy_write_count > 0 {
-            self.failures
-                .push(format!("{} writes were acknowledged on one copy", counts.single_copy_write_count));
-        }
-        if self.args.scenario.is_planned() || self.args.fault.fault.is_some() {
-            let stopped_nodes = self.testbed.list_stopped_nodes();
-            let injections: Vec<_> =
-                self.faults.iter().map(|fault| fault.get_injection(&self.phases)).collect();
-            self.failures.extend(self.fault_log.describe_unexplained_events(
-                "in the run",
-                &stopped_nodes,
-                &injections,
-            ));
-        }
-        log_progress("reading back every block that was written");
-        let result = self.load.finish().await?;
-        for fault in &mut self.faults {
-            fault.complete(&self.phases, &result.phases, self.fault_log.get_events());
-        }
-        let mut report = Report {
-            faults: self.faults,
-            machine: self.testbed.machine.clone(),
-            counts,
-            switchover_hold: (&self.sampler.summary.switchover_pauses).into(),
-            store_latency: (&self.sampler.summary.store_latency).into(),
-            churned_volume_count: self.churned_volume_count,
-            placement: self.placement,
-            daemon_usage: self.daemon_usage,
-            waves: self.waves,
-            failures: self.failures,
-            measurements: summarize_phases(&self.phases, &result.phases, self.fault_log.get_events()),
-            io_error_count: result.error_count,
-            history: result.summary.clone(),
-            settings,
-            setup,
-        };
-        let Measurements { run, control } = &mut report.measurements;
-        let slow_volumes =
-            control.iter_mut().chain([run]).flat_map(|measurement| &mut measurement.slowest_volumes);
-        add_waits(&self.testbed.client, slow_volumes).await;
-        report.complete_waves(&self.phases, &result.phases);
-        report.failures.extend(result.list_failures());
-        report.check_pause_limit();
-        Ok(report)
     }
 }

@@ -10,7 +10,9 @@ use voldrain_api::{Client, Event, LongWait, LongWaitQuery};
 
 use super::layout::Group;
 use super::phase::{Phase, PhaseData};
+use super::report::Measurement;
 use crate::load::SlowRequest;
+use crate::monitor::get_unix_time;
 use crate::testbed::log_progress;
 
 const SLOW_VOLUME_COUNT: usize = 20;
@@ -128,20 +130,25 @@ pub fn list_slowest_volumes(phases: &[PhaseData], fault_events: &[Event]) -> Vec
     requests.into_iter().map(describe_request).collect()
 }
 
-/// Asks the cluster what each of `volumes` waited for. Release 0.2.0 does not know.
-pub async fn add_waits(client: &Client, volumes: impl Iterator<Item = &mut SlowVolume>) {
-    for volume in volumes.filter(|volume| volume.latency_ms >= MIN_WAIT_MS) {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        tokio::time::sleep((volume.unix_period.end + WAIT_REPORT_DELAY).saturating_sub(now)).await;
+/// Asks the cluster what each slow volume and each long pause of `measurement` waited for.
+pub async fn add_waits(client: &Client, measurement: &mut Measurement) {
+    let requests = (measurement.slowest_volumes.iter_mut().filter(|volume| volume.latency_ms >= MIN_WAIT_MS))
+        .map(|volume| (&volume.volume, &volume.unix_period, &mut volume.wait));
+    let pauses = measurement.longest_pauses.iter_mut().chain(&mut measurement.longest_product_pause);
+    let pauses = pauses
+        .filter(|pause| pause.pause_ms >= MIN_WAIT_MS)
+        .map(|pause| (&pause.volume, &pause.unix_period, &mut pause.wait));
+    for (volume, unix_period, wait) in requests.chain(pauses) {
+        tokio::time::sleep((unix_period.end + WAIT_REPORT_DELAY).saturating_sub(get_unix_time())).await;
         let query = LongWaitQuery {
-            volume: Some(volume.volume.clone()),
-            since_ms: Some(volume.unix_period.start.as_millis() as u64),
-            until_ms: Some(volume.unix_period.end.as_millis() as u64),
+            volume: Some(volume.clone()),
+            since_ms: Some(unix_period.start.as_millis() as u64),
+            until_ms: Some(unix_period.end.as_millis() as u64),
             limit: Some(1),
             ..LongWaitQuery::default()
         };
         match client.list_long_waits(&query).await {
-            Ok(mut waits) => volume.wait = waits.pop(),
+            Ok(mut waits) => *wait = waits.pop(),
             Err(error) => return log_progress(format_args!("cannot list the long waits: {error}")),
         }
     }

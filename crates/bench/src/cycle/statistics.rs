@@ -3,13 +3,12 @@
 use voldrain_api::Event;
 
 use super::layout::Group;
+use super::long_pauses::{Evidence, list_longest_pauses};
 use super::phase::{Phase, PhaseData};
-use super::report::{Cell, LongPause, Measurement, Measurements, TimelinePoint};
+use super::report::{Cell, Measurement, Measurements, TimelinePoint};
 use super::slow_volumes::list_slowest_volumes;
 use crate::load::{LatencyHistogram, PhaseResult, Quantiles, TIMELINE_INTERVAL, TimelineBucket};
 use crate::machine_usage::MachineCounters;
-
-const LONG_PAUSE_COUNT: usize = 20;
 
 fn summarize_latencies<'a>(histograms: impl Iterator<Item = &'a LatencyHistogram>) -> Quantiles {
     (&histograms.collect::<LatencyHistogram>()).into()
@@ -45,31 +44,6 @@ fn compute_pause_distribution(phases: &[PhaseData]) -> Vec<(f64, f64)> {
         .collect()
 }
 
-fn list_longest_pauses(phases: &[PhaseData]) -> Vec<LongPause> {
-    let mut pauses = Vec::new();
-    for (phase, result) in phases {
-        pauses.extend(
-            result.volumes.iter().enumerate().map(|(index, volume)| (volume.pause_us, index, *phase)),
-        );
-        pauses.sort_unstable_by_key(|(pause_us, ..)| std::cmp::Reverse(*pause_us));
-        pauses.truncate(LONG_PAUSE_COUNT);
-    }
-    let describe_pause = |(pause_us, index, phase): (u32, usize, &Phase)| {
-        let volume = &phase.impact.volumes[index];
-        LongPause {
-            pause_ms: f64::from(pause_us) / 1000.0,
-            volume: volume.name.clone(),
-            wave: phase.wave_index + 1,
-            phase: phase.name.unwrap_or_default(),
-            group: phase.impact.groups[index],
-            absent_replica_count: phase.impact.overlaps[index],
-            target_node: volume.target_node.clone(),
-            replica_nodes: volume.replicas.iter().map(|replica| replica.node.clone()).collect(),
-        }
-    };
-    pauses.into_iter().map(describe_pause).collect()
-}
-
 fn create_point(time_s: f64, bucket: &TimelineBucket) -> TimelinePoint {
     TimelinePoint {
         time_s,
@@ -80,7 +54,7 @@ fn create_point(time_s: f64, bucket: &TimelineBucket) -> TimelinePoint {
     }
 }
 
-fn summarize_measurement(phases: &[PhaseData], fault_events: &[Event]) -> Measurement {
+fn summarize_measurement(phases: &[PhaseData], fault_events: &[Event], evidence: &Evidence) -> Measurement {
     let mut measurement = Measurement::default();
     for (phase, result) in phases {
         let (name, start_s) = (phase.name.unwrap_or_default(), measurement.duration_s);
@@ -103,6 +77,7 @@ fn summarize_measurement(phases: &[PhaseData], fault_events: &[Event]) -> Measur
     let duration_s = measurement.duration_s.max(f64::MIN_POSITIVE);
     let counters = results()
         .fold(MachineCounters::default(), |total, result| total.add_period(&result.machine_counters));
+    let (longest_pauses, longest_product_pause) = list_longest_pauses(phases, evidence);
     Measurement {
         machine_usage: counters.summarize(
             duration_s,
@@ -118,7 +93,9 @@ fn summarize_measurement(phases: &[PhaseData], fault_events: &[Event]) -> Measur
                 .flat_map(|result| [&result.read_latencies[bystander], &result.write_latencies[bystander]]),
         ),
         scheduling_delay: summarize_latencies(results().map(|result| &result.scheduling_delays)),
-        longest_pauses: list_longest_pauses(phases),
+        dropped_request_count: results().map(|result| result.dropped_count).sum(),
+        longest_pauses,
+        longest_product_pause,
         read_latency,
         write_latency,
         pause_distribution,
@@ -126,11 +103,16 @@ fn summarize_measurement(phases: &[PhaseData], fault_events: &[Event]) -> Measur
     }
 }
 
-pub fn summarize_phases(phases: &[Phase], results: &[PhaseResult], fault_events: &[Event]) -> Measurements {
+pub fn summarize_phases(
+    phases: &[Phase],
+    results: &[PhaseResult],
+    fault_events: &[Event],
+    evidence: &Evidence,
+) -> Measurements {
     let reported = phases.iter().zip(results).filter(|(phase, _)| phase.name.is_some());
     let (control, run): (Vec<_>, Vec<_>) = reported.partition(|(phase, _)| phase.is_control);
     Measurements {
-        run: summarize_measurement(&run, fault_events),
-        control: (!control.is_empty()).then(|| summarize_measurement(&control, fault_events)),
+        run: summarize_measurement(&run, fault_events, evidence),
+        control: (!control.is_empty()).then(|| summarize_measurement(&control, fault_events, evidence)),
     }
 }

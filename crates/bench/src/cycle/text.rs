@@ -2,22 +2,19 @@
 
 use bytesize::ByteSize;
 
-use super::report::{Cell, ControllerQuantiles, Measurement, Report, WaveReport};
+use super::report::{Cell, ControllerQuantiles, Measurement, Report, Setup, WaveReport};
+use super::time_table::format_time_table;
 use crate::check_history::format_summary;
 use crate::format_table;
 use crate::load::Quantiles;
 
 /// How many of the slowest volumes the text names.
 const SLOW_VOLUME_COUNT: usize = 3;
+const LONG_PAUSE_COUNT: usize = 5;
 
 pub const LATENCY_HEADER: [&str; 6] = ["PHASE", "GROUP", "REQUESTS", "P99.9", "CONTROL", "RATIO"];
 pub const PAUSE_HEADER: [&str; 10] =
     ["PHASE", "GROUP", "VOLUMES", "P50", "P99", "MAX", "PROBES P50", "CONTROL P50", "P99", "MAX"];
-
-fn format_quantiles(quantiles: &Quantiles) -> String {
-    let Quantiles { p50_ms, p99_ms, p999_ms, max_ms, .. } = quantiles;
-    format!("p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, p99.9 {p999_ms:.1} ms, max {max_ms:.1} ms")
-}
 
 fn format_controller_quantiles(quantiles: &ControllerQuantiles) -> String {
     format!("p50 {:.2} ms, p99 {:.2} ms, max {:.1} ms", quantiles.p50_ms, quantiles.p99_ms, quantiles.max_ms)
@@ -44,7 +41,9 @@ fn describe_wave(wave: &WaveReport) -> String {
         );
     }
     steps.extend(wave.retire_s.map(|time_s| format!("retired in {time_s:.2} s")));
-    steps.extend(wave.victim.as_ref().map(|victim| format!("{victim} killed")));
+    steps.extend(wave.victim.as_ref().map(|victim| {
+        format!("{victim} killed, with the last replica of {} volumes", wave.dependent_volume_count)
+    }));
     steps.push(format!(
         "in sync {:.2} s after the return ({} copied for {} missed)",
         wave.catch_up_s,
@@ -112,7 +111,12 @@ impl Report {
     pub(super) fn list_facts(&self) -> Vec<(String, String)> {
         let Self { settings, setup, counts, .. } = self;
         let format_rate = |measurement: &Measurement| {
-            format!("{:.0} IOPS, {}/s", measurement.iops, ByteSize(measurement.bytes_per_second as u64))
+            let rate =
+                format!("{:.0} IOPS, {}/s", measurement.iops, ByteSize(measurement.bytes_per_second as u64));
+            match measurement.dropped_request_count {
+                0 => rate,
+                count => format!("{rate}, {count} requests dropped from backlogs"),
+            }
         };
         let cluster = format!(
             "{} nodes, {} volumes of {} with {} of data, {} hosts on {} workers, {:?} layout, seed {}",
@@ -125,10 +129,24 @@ impl Report {
             settings.layout,
             settings.seed
         );
-        let setup = format!(
-            "create {:.1} s, list {:.2} s, connect {:.1} s, prefill {:.1} s",
-            setup.create_s, setup.list_s, setup.connect_s, setup.prefill_s
+        let Setup {
+            create_s,
+            list_s,
+            connect_s,
+            prefill_s,
+            read_back_s,
+            replaced_replica_count,
+            missing_association_count,
+        } = setup;
+        let mut setup = format!(
+            "create {create_s:.1} s, list {list_s:.2} s, connect {connect_s:.1} s, prefill {prefill_s:.1} s, \
+             read-back {read_back_s:.1} s"
         );
+        if replaced_replica_count + missing_association_count > 0 {
+            setup += &format!(
+                "; {replaced_replica_count} replicas placed on other nodes, {missing_association_count} host paths missing"
+            );
+        }
         let changes = format!(
             "{} switchovers, {} failovers, {} deltas, {} rebuilds, {} copied, {} writes on one copy",
             counts.switchover_count,
@@ -145,22 +163,29 @@ impl Report {
             ("Machine", self.machine.to_string()),
             ("Setup", setup),
             ("Load", self.format_beside_control(format_rate)),
-            ("Read latency", self.format_beside_control(|run| format_quantiles(&run.read_latency))),
-            ("Write latency", self.format_beside_control(|run| format_quantiles(&run.write_latency))),
+            ("Read latency", self.format_beside_control(|run| run.read_latency.to_string())),
+            ("Write latency", self.format_beside_control(|run| run.write_latency.to_string())),
             (
                 "Bystander p99",
                 self.format_beside_control(|run| format!("{:.2} ms", run.bystander_latency.p99_ms)),
             ),
-            ("Generator delay", self.format_beside_control(|run| format_quantiles(&run.scheduling_delay))),
+            ("Generator delay", self.format_beside_control(|run| run.scheduling_delay.to_string())),
             ("Switchover hold", format_controller_quantiles(&self.switchover_hold)),
             ("Store latency", format_controller_quantiles(&self.store_latency)),
             ("Changes", changes),
             ("Busiest machine", self.format_beside_control(|run| run.machine_usage.format_utilization())),
             ("Disks a request", self.format_beside_control(|run| run.machine_usage.format_device_work())),
         ];
+        facts.extend(self.machines.list_facts());
+        let Measurement { longest_pauses, longest_product_pause, .. } = &self.measurements.run;
+        facts.extend(
+            longest_pauses.iter().take(LONG_PAUSE_COUNT).map(|pause| ("Long pause", pause.to_string())),
+        );
+        facts.extend(longest_product_pause.iter().map(|pause| ("Product's worst", pause.to_string())));
         let slowest_volumes = self.measurements.run.slowest_volumes.iter().take(SLOW_VOLUME_COUNT);
         facts.extend(slowest_volumes.map(|volume| ("Slow volume", volume.to_string())));
         facts.extend(self.faults.iter().map(|fault| ("Fault", fault.to_string())));
+        facts.extend(self.rollout.iter().map(|rollout| ("Rollout", rollout.to_string())));
         facts.extend(self.placement.iter().map(|placement| ("Placement", placement.to_string())));
         facts.extend(self.daemon_usage.map(|usage| ("Daemons", usage.to_string())));
         if self.churned_volume_count > 0 {
@@ -178,9 +203,10 @@ impl Report {
         let facts: String =
             self.list_facts().iter().map(|(name, value)| format!("{name:<17}{value}\n")).collect();
         format!(
-            "Pause of each volume, in milliseconds\n{}\n\nLatency of the requests, in milliseconds\n{}\n\n{facts}",
+            "Pause of each volume, in milliseconds\n{}\n\nLatency of the requests, in milliseconds\n{}\n\n{}{facts}",
             self.format_pause_table(),
-            format_table(&LATENCY_HEADER, 2, self.list_latency_rows())
+            format_table(&LATENCY_HEADER, 2, self.list_latency_rows()),
+            format_time_table(&self.steps)
         )
     }
 }

@@ -1,40 +1,22 @@
 //! The scenarios that take waves of nodes away and bring them back.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tokio::time::sleep;
-use voldrain_api::{Condition, DrainRequest, LabelRequest, NodeState, Volume};
+use voldrain_api::{DrainRequest, LabelRequest, Node, NodeState};
 
 use super::args::Scenario;
-use super::layout::count_overlap;
 use super::layout::is_storage_node;
+use super::node_timing::{Step, StepTiming};
+use super::phase::{AWAY_PHASE, NODE_FAILURE_PHASE};
 use super::report::{DrainReport, WaveReport};
 use super::run::Run;
+use super::victims::count_dependent_volumes;
 use crate::testbed::{Outage, log_progress};
 
 /// Hosts follow a change after the controller has seen it, so a phase runs on for this long.
 const TRAILING_TIME: Duration = Duration::from_millis(200);
-
-/// Returns the nodes outside `wave`. First come those that are the last replica of the fewest volumes while
-/// `wave` is away, and among those the ones with the most targets.
-pub fn rank_victims(volumes: &[Volume], wave: &[String]) -> Vec<String> {
-    let wave: HashSet<&str> = wave.iter().map(String::as_str).collect();
-    let mut counts = BTreeMap::<&str, (usize, usize)>::new();
-    for volume in volumes {
-        let is_last_replica = count_overlap(volume, &wave) + 1 == volume.replicas.len();
-        for replica in volume.replicas.iter().filter(|replica| !wave.contains(&*replica.node)) {
-            let (dependent_count, target_count) = counts.entry(&replica.node).or_default();
-            *dependent_count += usize::from(is_last_replica);
-            *target_count += usize::from(replica.node == volume.target_node);
-        }
-    }
-    let mut counts = Vec::from_iter(counts);
-    counts.sort_by_key(|&(_, (dependent_count, target_count))| (dependent_count, Reverse(target_count)));
-    counts.into_iter().map(|(node, _)| node.to_owned()).collect()
-}
 
 impl Run<'_> {
     pub async fn run_waves(&mut self, waves: Vec<Vec<String>>) -> Result<()> {
@@ -47,15 +29,45 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Call it just before the step's command. The work of each node is that of the latest sample.
+    fn start_step(&mut self, step: Step, nodes: &[String]) {
+        let get_work = |node: &Node| match step {
+            Step::Drain => node.target_count,
+            Step::Retire | Step::DrainAndRetire => node.replica_count,
+            Step::CatchUp => 0,
+        };
+        let nodes = self.sampler.nodes.iter().filter(|node| nodes.contains(&node.name));
+        self.timings.push(StepTiming::start(
+            self.waves.len(),
+            step,
+            nodes.map(|node| (node.name.clone(), get_work(node))),
+        ));
+    }
+
+    async fn finish_step(&mut self) -> Result<()> {
+        self.timings.last_mut().context("no step has started")?.wait_for_nodes(self.testbed).await
+    }
+
+    /// Drains and retires `nodes` under `label`.
+    pub async fn retire_nodes(&mut self, nodes: &[String], label: &str) -> Result<()> {
+        self.start_step(Step::Retire, nodes);
+        let request =
+            DrainRequest { nodes: nodes.to_vec(), label: label.to_owned(), retire: true, reason: None };
+        self.testbed.client.drain(&request).await?;
+        self.finish_step().await
+    }
+
     async fn run_wave(&mut self, nodes: &[String], is_last: bool) -> Result<WaveReport> {
         let (scenario, testbed, restart) = (self.args.scenario, self.testbed, &self.args.restart);
         let wave_number = self.waves.len() + 1;
         let log_step = |step: &str| log_progress(format_args!("wave {wave_number}: {step}"));
         let volumes = self.list_volumes().await?;
         let victims = match self.args.fault.fault {
-            Some(fault) => self.choose_victims(&volumes, nodes, fault.get_default_victim_count()).await?,
+            Some(fault) => {
+                self.choose_victims(&volumes, nodes, &[], fault.get_default_victim_count()).await?
+            }
             None if scenario == Scenario::KillMidWave && is_last => {
-                self.choose_victims(&volumes, nodes, 1).await?
+                self.choose_victims(&volumes, nodes, &[], 1).await?
             }
             None => Vec::new(),
         };
@@ -64,6 +76,7 @@ impl Run<'_> {
         self.run_warm_up(&volumes, &absent_nodes).await?;
         let killed_nodes = (scenario == Scenario::KillMidWave && is_last).then(|| victims.join(", "));
         let mut report = WaveReport::new(nodes, killed_nodes.clone(), &volumes);
+        report.dependent_volume_count = count_dependent_volumes(&volumes, nodes, &victims);
         let initial_counts = self.sample_counts().await?;
         let label = testbed.get_name("kernel");
 
@@ -81,23 +94,14 @@ impl Run<'_> {
         let start_time = Instant::now();
         if scenario.has_drain() && outage == Outage::Stop {
             log_step("retiring their replicas");
-            testbed
-                .client
-                .drain(&DrainRequest {
-                    nodes: nodes.to_vec(),
-                    label: label.clone(),
-                    retire: true,
-                    reason: None,
-                })
-                .await?;
-            testbed.wait_until(Condition::NodesDrained { nodes: nodes.to_vec(), retire: true }).await?;
+            self.retire_nodes(nodes, &label).await?;
             report.retire_s = Some(start_time.elapsed().as_secs_f64());
         }
         log_step(outage.describe());
         let mut outages = vec![testbed.begin_outage(nodes, outage, restart).await?];
         sleep(TRAILING_TIME).await;
 
-        self.begin_phase("away").await?;
+        self.begin_phase(AWAY_PHASE).await?;
         if let Some(fault) = self.args.fault.fault {
             sleep(self.args.warm_up).await;
             self.run_fault(fault, victims, nodes).await?;
@@ -106,7 +110,7 @@ impl Run<'_> {
             if let Some(names) = killed_nodes {
                 log_step(&format!("killing {names}"));
                 self.sample_counts().await?;
-                self.begin_phase("node-failure").await?;
+                self.begin_phase(NODE_FAILURE_PHASE).await?;
                 outages.push(testbed.begin_outage(&victims, Outage::Kill, restart).await?);
             }
             sleep(self.args.away / 2).await;
@@ -119,8 +123,9 @@ impl Run<'_> {
         )
         .await?;
         let start_time = Instant::now();
+        self.start_step(Step::CatchUp, &absent_nodes);
         testbed.client.uncordon(&LabelRequest { nodes: nodes.to_vec(), label, reason: None }).await?;
-        testbed.wait_until(Condition::NodesInSync { nodes: absent_nodes }).await?;
+        self.finish_step().await?;
         report.catch_up_s = start_time.elapsed().as_secs_f64();
         report.counts = self.sample_settled_counts().await?.get_increase_since(initial_counts);
         Ok(report)
@@ -138,6 +143,7 @@ impl Run<'_> {
         let initial_counts = self.sample_counts().await?;
         self.begin_phase("move").await?;
         let start_time = Instant::now();
+        self.start_step(Step::Drain, nodes);
         for label in [label, &other_label] {
             client
                 .drain(&DrainRequest {
@@ -155,7 +161,7 @@ impl Run<'_> {
             leader_recovery_s =
                 Some(testbed.replace_leader(&self.sampler.summary.leader).await?.as_secs_f64());
         }
-        testbed.wait_until(Condition::NodesDrained { nodes: nodes.to_vec(), retire: false }).await?;
+        self.finish_step().await?;
         let duration_s = start_time.elapsed().as_secs_f64();
         let counts = self.sample_settled_counts().await?.get_increase_since(initial_counts);
         let remaining = client
@@ -163,13 +169,12 @@ impl Run<'_> {
             .await?;
         for name in nodes {
             let node = remaining.iter().find(|node| node.name == *name).context("uncordon omitted a node")?;
-            ensure!(
-                matches!(node.state, NodeState::Drained | NodeState::Retired) && node.target_count == 0,
-                "{name} is {} with {} targets under the labels {:?}",
-                node.state,
-                node.target_count,
-                node.drain_labels
-            );
+            if !matches!(node.state, NodeState::Drained | NodeState::Retired) || node.target_count > 0 {
+                let Node { state, target_count, drain_labels, .. } = node;
+                self.failures.push(format!(
+                    "{name} is {state} with {target_count} targets under the labels {drain_labels:?}"
+                ));
+            }
         }
         if trapped_volume_count == 0 && (counts.catch_up_bytes > 0 || counts.rebuild_count > 0) {
             let (bytes, rebuild_count) = (counts.catch_up_bytes, counts.rebuild_count);

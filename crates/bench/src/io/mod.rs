@@ -18,7 +18,7 @@ pub use self::args::IoArgs;
 use self::report::{IoReport, ShapeResult};
 use self::run::Run;
 use self::shape::Shape;
-use crate::load::{Load, Workload, create_skewed_workloads};
+use crate::load::{LoadPlan, Workload, create_skewed_workloads};
 use crate::machine::DiskFile;
 use crate::testbed::{FaultLog, Testbed, log_progress, run_on_testbed};
 
@@ -39,7 +39,7 @@ pub fn run_io(args: &IoArgs, config: Option<&Path>) -> Result<IoReport> {
             ByteSize(block_count * BLOCK_SIZE as u64)
         );
     }
-    run_on_testbed(config, &args.cluster, args.nodes, args.nodes, async |testbed| {
+    run_on_testbed(config, &args.cluster, &args.worker, args.nodes, args.nodes, async |testbed| {
         run_shapes(args, shapes, testbed).await
     })
 }
@@ -104,19 +104,17 @@ async fn run_shapes(args: &IoArgs, shapes: &[Shape], testbed: &Testbed) -> Resul
 
     log_progress(format_args!("creating and writing {} volumes of {}", placements.len(), args.volume_size));
     let mut fault_log = FaultLog::start(&testbed.client).await?;
+    testbed.set_background_paused(true).await?;
     testbed.create_volumes("io", args.volume_size.as_u64(), placements).await?;
     let query = VolumeQuery { search: Some(testbed.get_name("io")), ..VolumeQuery::default() };
     // A closed loop takes whatever rate the workers can reach.
-    let mut load = Load::connect(
-        &testbed.client.list_volumes(&query).await?,
-        testbed.host_secret.as_deref(),
-        1e6,
-        seed,
-        &args.worker,
-    )
-    .await?;
+    let rates = vec![1e6; working_sets.len()];
+    let volumes = testbed.client.list_volumes(&query).await?;
+    let plan =
+        LoadPlan { volumes: &volumes, rates: &rates, host_secret: testbed.host_secret.as_deref(), seed };
+    let load = testbed.connect_load(plan, &args.worker).await?;
     load.set_working_sets(&working_sets).await?;
-    load.prefill_volumes().await?;
+    load.write_blocks(working_sets.into_iter().map(Some)).await?;
     fault_log.read_new_events(&testbed.client).await?;
     let failures = Vec::from_iter(fault_log.describe_false_failures("in the prefill", &[]));
 
@@ -125,7 +123,7 @@ async fn run_shapes(args: &IoArgs, shapes: &[Shape], testbed: &Testbed) -> Resul
     for &shape in shapes {
         run.run_shape(shape).await?;
     }
-    let result = run.load.finish().await?;
+    let result = run.load.finish(std::future::pending()).await?;
     let volume_results = result.phases.iter().flat_map(|phase| &phase.volumes);
     let service_us = volume_results.map(|volume| volume.slowest_request.service_us).max().unwrap_or_default();
     let service_s = f64::from(service_us) / 1e6;

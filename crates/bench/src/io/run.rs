@@ -91,7 +91,7 @@ impl Run<'_> {
             VolumePhasePlan { workload: workload.copied().unwrap_or_default(), group, is_probed: false }
         };
         let volumes = (0..self.load.get_volume_count()).map(create_plan).collect();
-        self.load.begin_phase(&PhasePlan { volumes, ..PhasePlan::default() }).await.map(drop)
+        self.load.begin_phase(&PhasePlan { volumes, ..PhasePlan::default() }).await
     }
 
     /// Measures the load while `action` runs, and returns the rate of all volumes with its result.
@@ -103,11 +103,13 @@ impl Run<'_> {
     ) -> Result<(f64, T)> {
         let usage_meter = self.testbed.start_usage_meter();
         let phase_index = self.load.get_phase_count();
-        let initial_count = self.load.begin_phase(&PhasePlan::default()).await?.get_request_count();
+        let initial_count = self.load.get_progress().await?.0.succeeded_count;
+        self.load.begin_phase(&PhasePlan::default()).await?;
         let start_time = Instant::now();
         let output = action.await?;
-        let final_count = self.load.begin_phase(&PhasePlan::default()).await?.get_request_count();
+        self.load.begin_phase(&PhasePlan::default()).await?;
         let (duration, daemon_usage) = (start_time.elapsed(), usage_meter.map(|meter| meter.read_usage()));
+        let final_count = self.load.get_progress().await?.0.succeeded_count;
         self.steps.push(Step { shape, name, phase_index, duration, daemon_usage });
         Ok(((final_count - initial_count) as f64 / duration.as_secs_f64(), output))
     }

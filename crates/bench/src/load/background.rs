@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use rand::prelude::*;
 use voldrain_api::Volume;
 
-use super::{Load, Mix, PhasePlan, VolumePhasePlan, WorkerOptions, create_skewed_workloads};
+use super::{
+    Load, LoadPlan, Mix, PhasePlan, VolumePhasePlan, WorkerOptions, Workload, create_skewed_workloads,
+};
 
 /// The first this many volumes also carry a probe.
 const PROBED_VOLUME_COUNT: usize = 2;
@@ -49,16 +51,12 @@ impl VerifiedLoad {
     /// no other process may use those hosts' NQNs.
     pub async fn start(volumes: &[Volume], options: LoadOptions) -> Result<Self> {
         let worker_options = WorkerOptions { is_in_process: true, ..WorkerOptions::default() };
-        let mut load = Load::connect(
-            volumes,
-            options.host_secret.as_deref(),
-            options.iops,
-            options.seed,
-            &worker_options,
-        )
-        .await?;
         let mut random = StdRng::seed_from_u64(options.seed);
         let workloads = create_skewed_workloads(volumes.len(), options.iops, Mix::Applications, &mut random);
+        let rates = Vec::from_iter(workloads.iter().map(Workload::get_iops));
+        let host_secret = options.host_secret.as_deref();
+        let plan = LoadPlan { volumes, rates: &rates, host_secret, seed: options.seed };
+        let mut load = Load::connect(plan, &worker_options, &[]).await?;
         let volumes = (workloads.into_iter().enumerate())
             .map(|(index, workload)| VolumePhasePlan {
                 workload,
@@ -73,9 +71,12 @@ impl VerifiedLoad {
     /// Waits until `request_count` further requests have succeeded.
     pub async fn wait_for_requests(&mut self, request_count: u64, timeout: Duration) -> Result<()> {
         let deadline = Instant::now() + timeout;
-        let initial_count = self.load.get_progress().await?.get_request_count();
+        let mut initial_count = None;
         loop {
-            let completed_count = self.load.get_progress().await?.get_request_count() - initial_count;
+            let (progress, silent_worker_count) = self.load.get_progress().await?;
+            // The count of a silent worker is outdated.
+            initial_count = initial_count.or((silent_worker_count == 0).then_some(progress.succeeded_count));
+            let completed_count = initial_count.map_or(0, |count| progress.succeeded_count - count);
             if completed_count >= request_count {
                 return Ok(());
             }
@@ -90,7 +91,7 @@ impl VerifiedLoad {
     /// Stops the load, waits for its requests, and reads back every block that was written.
     /// Fails if there was an I/O error or a violation, or if no read was checked.
     pub async fn finish(self) -> Result<()> {
-        let result = self.load.finish().await?;
+        let result = self.load.finish(std::future::pending()).await?;
         let failures = result.list_failures();
         ensure!(failures.is_empty(), "{}", failures.join("; "));
         ensure!(result.summary.read_count > 0, "the load completed no read");

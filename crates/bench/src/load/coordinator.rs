@@ -1,106 +1,70 @@
 //! Splits hosts over workers, announces phases and merges the results.
+//!
+//! A worker that fails or disappears is left out from then on. The run continues, and its result names the loss.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
-use std::path::PathBuf;
-use std::process::Stdio;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::{SinkExt, TryStreamExt, future};
-use tokio::net::{TcpListener, UnixStream};
-use tokio::process::Child;
+use futures::future;
 use tokio::time::timeout;
 use voldrain_api::{Attachment, Volume};
 use voldrain_history::Summary;
 use voldrain_types::control::Endpoint;
 
+use super::link::{WorkerLink, WorkerOptions};
 use super::protocol::*;
-use super::worker::serve_coordinator;
 use super::{PhaseResult, WorkingSet};
+use crate::testbed::log_progress;
 
 /// An association takes two descriptors, and the hard limit of a process is often about 20,000.
 const MAX_ASSOCIATIONS_PER_WORKER: usize = 7000;
 /// Keeps a worker at a fraction of a core, so that its scheduling delay stays small.
 const IOPS_PER_WORKER: f64 = 5000.0;
-const REMOTE_WORKER_TIMEOUT: Duration = Duration::from_secs(600);
+/// The coordinator continues without the answer of a worker that is this late. The request stays queued.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const RESULT_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Where the load runs.
-#[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Load generators")]
-pub struct WorkerOptions {
-    /// The number of load processes [default: follows the rate and the number of connections]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
-    pub workers: Option<u16>,
-
-    /// Start no workers here, and wait at this address for `voldrain bench worker` processes.
-    /// The connection is not authenticated: use a trusted network
-    #[arg(long, value_name = "IP:PORT", requires = "workers")]
-    pub listen: Option<SocketAddr>,
-
-    /// Record every request in files in this directory, for check-history
-    #[arg(long, value_name = "DIR", conflicts_with = "listen")]
-    pub history_dir: Option<PathBuf>,
-
-    /// The interval of each association's Keep Alive commands [default: 5s]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    pub keep_alive: Option<Duration>,
-
-    /// Runs the workers as threads, for callers whose executable is not `voldrain`.
-    #[arg(skip)]
-    pub is_in_process: bool,
+#[derive(Default)]
+struct WorkerState {
+    /// Why the worker is left out.
+    failure: Option<String>,
+    progress: Progress,
+    connections: Connections,
 }
 
-struct WorkerLink {
-    channel: Channel<Reply, Command>,
+struct Worker {
+    link: WorkerLink,
     /// The index in the load of each of the worker's volumes.
     volume_indexes: Vec<usize>,
-    /// `None` on this machine.
-    remote_address: Option<IpAddr>,
-    _process: Option<Child>,
+    state: Mutex<WorkerState>,
 }
 
-impl WorkerLink {
-    async fn send_command(&mut self, command: Command) -> Result<Reply> {
-        self.channel.send(command).await.context("a load worker has exited")?;
-        match self.channel.try_next().await?.context("a load worker has exited")? {
-            Reply::Failed(message) => bail!("{message}"),
-            reply => Ok(reply),
-        }
+impl Worker {
+    fn lock_state(&self) -> MutexGuard<'_, WorkerState> {
+        self.state.lock().expect("no holder panics")
     }
 
-    async fn start(options: &WorkerOptions, listener: Option<&TcpListener>) -> Result<Self> {
-        let mut remote_address = None;
-        let (channel, process) = if let Some(listener) = listener {
-            let accepted = timeout(REMOTE_WORKER_TIMEOUT, listener.accept()).await;
-            let (socket, address) =
-                accepted.context("too few workers connected to the --listen address")??;
-            socket.set_nodelay(true)?;
-            remote_address = Some(address.ip());
-            (open_channel(socket), None)
-        } else if options.is_in_process {
-            let (coordinator_stream, worker_stream) = tokio::io::duplex(1 << 16);
-            let history_directory = options.history_dir.clone();
-            std::thread::spawn(|| {
-                serve_coordinator(history_directory, async { Ok(open_channel(worker_stream)) })
-            });
-            (open_channel(coordinator_stream), None)
-        } else {
-            let (coordinator_stream, worker_stream) = UnixStream::pair()?;
-            let mut command = tokio::process::Command::new(std::env::current_exe()?);
-            command
-                .args(["bench", "worker"])
-                .stdin(OwnedFd::from(worker_stream.into_std()?))
-                .stdout(Stdio::null());
-            if let Some(directory) = &options.history_dir {
-                command.arg("--history-dir").arg(directory);
-            }
-            let process =
-                command.process_group(0).kill_on_drop(true).spawn().context("cannot start a worker")?;
-            (open_channel(coordinator_stream), Some(process))
-        };
-        Ok(Self { channel, volume_indexes: Vec::new(), remote_address, _process: process })
+    /// Returns `None` if the worker has failed, or has not answered within `answer_timeout`.
+    async fn call(&self, request: Request, answer_timeout: Duration) -> Option<Response> {
+        if self.lock_state().failure.is_some() {
+            return None;
+        }
+        let result = timeout(answer_timeout, self.link.call(request)).await.ok()?;
+        let mut state = self.lock_state();
+        match &result {
+            Ok(Response::Progress(progress)) => state.progress = *progress,
+            Ok(Response::Connections(connections)) => state.connections = *connections,
+            Err(error) if state.failure.is_none() => log_progress(state.failure.insert(format!("{error:#}"))),
+            _ => {}
+        }
+        result.ok()
+    }
+
+    fn select_entries<T: Copy>(&self, entries: &[T]) -> Vec<T> {
+        self.volume_indexes.iter().filter_map(|index| entries.get(*index).copied()).collect()
     }
 }
 
@@ -112,15 +76,29 @@ pub struct LoadResult {
     pub summary: Summary,
     pub error_count: u64,
     pub errors: Vec<String>,
+    /// The written blocks that the read-back did not check.
+    pub unread_block_count: u64,
+    /// One message for each worker whose volumes are missing from this result.
+    pub worker_failures: Vec<String>,
 }
 
-/// Connected hosts. Dropping it stops the load.
+/// Connected hosts. Clones share them, and dropping the last one stops the load of local workers.
+#[derive(Clone)]
 pub struct Load {
-    workers: Vec<WorkerLink>,
+    workers: Arc<[Worker]>,
     volume_count: usize,
     phase_count: usize,
     /// Every node runs on a machine with a worker.
     pub covers_nodes: bool,
+}
+
+pub struct LoadPlan<'a> {
+    /// They must never have been written.
+    pub volumes: &'a [Volume],
+    /// The expected rate of each volume.
+    pub rates: &'a [f64],
+    pub host_secret: Option<&'a str>,
+    pub seed: u64,
 }
 
 pub fn list_endpoints(attachment: &Attachment) -> impl Iterator<Item = Endpoint> {
@@ -157,54 +135,74 @@ fn plan_hosts(volumes: &[Volume], secret: Option<&str>) -> Result<Vec<(HostPlan,
     Ok(hosts.into_values().collect())
 }
 
+/// Returns the worker index of each host. The busiest host goes first, to the least busy worker. No worker gets more
+/// than its share of the hosts, which bounds its descriptors.
+fn assign_hosts(host_rates: &[f64], worker_count: usize) -> Vec<usize> {
+    let mut host_indexes = Vec::from_iter(0..host_rates.len());
+    host_indexes.sort_by(|a, b| host_rates[*b].total_cmp(&host_rates[*a]));
+    // Each worker's rate, host count and index.
+    let mut workers = BinaryHeap::from_iter((0..worker_count).map(|index| Reverse((0, 0, index))));
+    let mut assignments = vec![0; host_rates.len()];
+    for host_index in host_indexes {
+        let Reverse((rate, host_count, index)) = workers.pop().expect("the shares add up to all hosts");
+        assignments[host_index] = index;
+        if host_count + 1 < host_rates.len().div_ceil(worker_count) {
+            workers.push(Reverse((rate + host_rates[host_index] as u64, host_count + 1, index)));
+        }
+    }
+    assignments
+}
+
 impl Load {
-    /// Connects the first host of each of `volumes`, which must never have been written.
+    /// Connects the first host of each volume, from `remote_workers`, or from new local ones if there are none.
     pub async fn connect(
-        volumes: &[Volume],
-        host_secret: Option<&str>,
-        expected_iops: f64,
-        seed: u64,
+        plan: LoadPlan<'_>,
         options: &WorkerOptions,
+        remote_workers: &[WorkerLink],
     ) -> Result<Self> {
-        let hosts = plan_hosts(volumes, host_secret)?;
-        let association_count: usize = hosts.iter().map(|(host, _)| host.endpoints.len() + 1).sum();
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let default_count = ((expected_iops / IOPS_PER_WORKER).ceil() as usize)
-            .min(core_count.div_ceil(2))
-            .max(association_count.div_ceil(MAX_ASSOCIATIONS_PER_WORKER))
-            .clamp(1, hosts.len().max(1));
-        let worker_count = options.workers.map_or(default_count, usize::from);
-        let listener = match options.listen {
-            Some(address) => {
-                Some(TcpListener::bind(address).await.with_context(|| format!("cannot bind {address}"))?)
-            }
-            None => None,
-        };
-        let mut load =
-            Self { workers: Vec::new(), volume_count: volumes.len(), phase_count: 0, covers_nodes: false };
-        let mut plans = Vec::new();
-        for index in 0..worker_count as u64 {
-            load.workers.push(WorkerLink::start(options, listener.as_ref()).await?);
-            let keep_alive_interval = options.keep_alive.unwrap_or(Duration::from_secs(5));
-            plans.push(WorkerPlan { hosts: Vec::new(), seed: seed.wrapping_add(index), keep_alive_interval });
+        let hosts = plan_hosts(plan.volumes, plan.host_secret)?;
+        let mut links = remote_workers.to_vec();
+        if links.is_empty() {
+            let association_count: usize = hosts.iter().map(|(host, _)| host.endpoints.len() + 1).sum();
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            let default_count = ((plan.rates.iter().sum::<f64>() / IOPS_PER_WORKER).round() as usize)
+                .min(core_count.div_ceil(2))
+                .max(association_count.div_ceil(MAX_ASSOCIATIONS_PER_WORKER))
+                .clamp(1, hosts.len().max(1));
+            let starts = (0..options.workers.map_or(default_count, usize::from))
+                .map(|_| WorkerLink::start_local(options));
+            links = future::try_join_all(starts).await?;
         }
-        let has_worker = |address: IpAddr| {
-            let is_local = || std::net::UdpSocket::bind((address, 0)).is_ok();
-            load.workers
-                .iter()
-                .any(|worker| worker.remote_address.map_or_else(is_local, |other| other == address))
+        let keep_alive_interval = options.keep_alive.unwrap_or(Duration::from_secs(5));
+        let create_worker = |(link, index): (WorkerLink, u64)| {
+            let seed = plan.seed.wrapping_add(index);
+            let worker = Worker { link, volume_indexes: Vec::new(), state: Mutex::default() };
+            (worker, WorkerPlan { hosts: Vec::new(), seed, keep_alive_interval })
         };
-        let addresses = hosts.iter().flat_map(|(host, _)| &host.endpoints).map(|endpoint| &endpoint.address);
-        load.covers_nodes =
-            BTreeSet::from_iter(addresses).into_iter().all(|address| address.parse().is_ok_and(has_worker));
-        for (index, (host, volume_indexes)) in hosts.into_iter().enumerate() {
-            plans[index % worker_count].hosts.push(host);
-            load.workers[index % worker_count].volume_indexes.extend(volume_indexes);
+        let (mut workers, mut plans): (Vec<_>, Vec<_>) =
+            links.into_iter().zip(0..).map(create_worker).unzip();
+        let host_rates =
+            hosts.iter().map(|(_, indexes)| indexes.iter().map(|index| plan.rates[*index]).sum());
+        let assignments = assign_hosts(&Vec::from_iter(host_rates), workers.len());
+        for ((host, volume_indexes), index) in hosts.into_iter().zip(assignments) {
+            plans[index].hosts.push(host);
+            workers[index].volume_indexes.extend(volume_indexes);
         }
-        load.broadcast_command(|_| Command::CheckVersion(PROTOCOL_VERSION)).await?;
+        let load = Self {
+            workers: workers.into(),
+            volume_count: plan.volumes.len(),
+            phase_count: 0,
+            covers_nodes: false,
+        };
         let mut plans = plans.into_iter();
-        load.broadcast_command(|_| Command::Connect(plans.next().expect("each worker has a plan"))).await?;
-        Ok(load)
+        load.broadcast_request(Duration::MAX, |_| {
+            Request::Connect(plans.next().expect("each worker has a plan"))
+        })
+        .await?;
+        match load.list_worker_failures().into_iter().next() {
+            Some(failure) if remote_workers.is_empty() => bail!("{failure}"),
+            _ => Ok(load),
+        }
     }
 
     pub fn get_worker_count(&self) -> usize {
@@ -220,64 +218,92 @@ impl Load {
         self.phase_count
     }
 
-    async fn broadcast_command(
-        &mut self,
-        mut create_command: impl FnMut(&[usize]) -> Command,
-    ) -> Result<Progress> {
-        let calls: Vec<_> = self
-            .workers
-            .iter_mut()
-            .map(|worker| worker.send_command(create_command(&worker.volume_indexes)))
-            .collect();
-        let replies = future::try_join_all(calls).await?;
-        let get_progress = |reply| if let Reply::Progress(progress) = reply { Some(progress) } else { None };
-        Ok(replies.into_iter().filter_map(get_progress).sum())
+    /// Returns the worker that acts as the host of the volume at `volume_index`.
+    pub fn find_worker(&self, volume_index: usize) -> Option<&WorkerLink> {
+        let worker = self.workers.iter().find(|worker| worker.volume_indexes.contains(&volume_index));
+        worker.map(|worker| &worker.link)
     }
 
-    pub async fn set_working_sets(&mut self, sets: &[WorkingSet]) -> Result<Progress> {
-        self.broadcast_command(|indexes| {
-            Command::SetWorkingSets(indexes.iter().map(|index| sets[*index]).collect())
-        })
-        .await
+    /// Returns the sum of the workers' latest answers.
+    pub fn get_connections(&self) -> Connections {
+        self.workers.iter().map(|worker| worker.lock_state().connections).sum()
     }
 
-    pub async fn prefill_volumes(&mut self) -> Result<Progress> {
-        self.broadcast_command(|_| Command::Prefill).await
+    fn list_worker_failures(&self) -> Vec<String> {
+        self.workers.iter().filter_map(|worker| worker.lock_state().failure.clone()).collect()
     }
 
-    pub async fn get_progress(&mut self) -> Result<Progress> {
-        self.broadcast_command(|_| Command::GetProgress).await
+    /// Fails only if no worker is left.
+    async fn broadcast_request(
+        &self,
+        answer_timeout: Duration,
+        mut create_request: impl FnMut(&Worker) -> Request,
+    ) -> Result<Vec<Option<Response>>> {
+        let calls = self.workers.iter().map(|worker| worker.call(create_request(worker), answer_timeout));
+        let responses = future::join_all(Vec::from_iter(calls)).await;
+        match &self.list_worker_failures()[..] {
+            failures @ [first, ..] if failures.len() == self.workers.len() => bail!("{first}"),
+            _ => Ok(responses),
+        }
     }
 
-    /// Returns once every worker is in the new phase.
-    pub async fn begin_phase(&mut self, plan: &PhasePlan) -> Result<Progress> {
+    pub async fn set_working_sets(&self, sets: &[WorkingSet]) -> Result<()> {
+        let create_request = |worker: &Worker| Request::SetWorkingSets(worker.select_entries(sets));
+        self.broadcast_request(ANSWER_TIMEOUT, create_request).await.map(drop)
+    }
+
+    /// Writes every block of `sets`, which has one entry for each volume. I/O errors appear in the result.
+    pub async fn write_blocks(&self, sets: impl IntoIterator<Item = Option<WorkingSet>>) -> Result<()> {
+        let sets = Vec::from_iter(sets);
+        let create_request = |worker: &Worker| Request::WriteBlocks(worker.select_entries(&sets));
+        self.broadcast_request(Duration::MAX, create_request).await.map(drop)
+    }
+
+    /// Returns the sum of the workers' latest answers, and the number of workers that have not answered.
+    pub async fn get_progress(&self) -> Result<(Progress, usize)> {
+        let responses = self.broadcast_request(ANSWER_TIMEOUT, |_| Request::GetProgress).await?;
+        let progress = self.workers.iter().map(|worker| worker.lock_state().progress).sum();
+        Ok((progress, responses.iter().filter(|response| response.is_none()).count()))
+    }
+
+    /// Returns once every worker is in the new phase, or is late by `ANSWER_TIMEOUT`.
+    pub async fn begin_phase(&mut self, plan: &PhasePlan) -> Result<()> {
         self.phase_count += 1;
-        self.broadcast_command(|indexes| {
-            let volumes = indexes.iter().filter_map(|index| plan.volumes.get(*index).copied()).collect();
-            Command::BeginPhase(PhasePlan { volumes, ..*plan })
-        })
-        .await
+        let create_request = |worker: &Worker| {
+            Request::BeginPhase(PhasePlan { volumes: worker.select_entries(&plan.volumes), ..*plan })
+        };
+        self.broadcast_request(ANSWER_TIMEOUT, create_request).await.map(drop)
     }
 
-    /// Stops the load and reads back every block that was written.
-    pub async fn finish(mut self) -> Result<LoadResult> {
-        let replies =
-            future::try_join_all(self.workers.iter_mut().map(|worker| worker.send_command(Command::Finish)))
-                .await?;
-        let mut total = LoadResult::default();
-        for (worker, reply) in self.workers.iter().zip(replies) {
-            let Reply::Finished(result) = reply else { bail!("a worker answered Finish with {reply:?}") };
-            total.phases.resize_with(result.phases.len(), || PhaseResult {
-                volumes: vec![Default::default(); self.volume_count],
-                covers_nodes: self.covers_nodes,
-                ..PhaseResult::default()
-            });
+    /// Stops the load and reads back every block that was written, until `cancellation` completes.
+    pub async fn finish(&self, cancellation: impl Future<Output = ()>) -> Result<LoadResult> {
+        tokio::select! {
+            biased;
+            result = self.broadcast_request(Duration::MAX, |_| Request::ReadBack) => drop(result?),
+            () = cancellation => {}
+        }
+        let responses = self.broadcast_request(RESULT_TIMEOUT, |_| Request::TakeResult).await?;
+        let empty_phase = PhaseResult {
+            volumes: vec![Default::default(); self.volume_count],
+            covers_nodes: self.covers_nodes,
+            ..PhaseResult::default()
+        };
+        let mut total = LoadResult { phases: vec![empty_phase; self.phase_count], ..LoadResult::default() };
+        for (worker, response) in self.workers.iter().zip(responses) {
+            let Some(Response::Finished(result)) = response else {
+                let name = worker.link.get_name();
+                let timeout_message =
+                    format!("the load worker on {name} sent no result in {RESULT_TIMEOUT:?}");
+                total.worker_failures.push(worker.lock_state().failure.clone().unwrap_or(timeout_message));
+                continue;
+            };
             for (phase, other) in total.phases.iter_mut().zip(&result.phases) {
                 phase.merge(other, &worker.volume_indexes);
             }
             total.summary.merge(result.summary);
             total.error_count += result.error_count;
             total.errors.extend(result.errors);
+            total.unread_block_count += result.unread_block_count;
         }
         total.errors.truncate(MAX_KEPT_ERRORS);
         Ok(total)
@@ -285,12 +311,31 @@ impl Load {
 }
 
 impl LoadResult {
-    /// Describes the I/O errors and the checker's violations, if there are any.
+    /// Describes the I/O errors, the checker's violations, and whatever was not checked.
     pub fn list_failures(&self) -> Vec<String> {
         let errors =
             self.errors.first().map(|first| format!("{} I/O errors, first: {first}", self.error_count));
         let violations = (self.summary.violations.first())
             .map(|first| format!("{} checker violations, first: {first}", self.summary.violation_count));
-        errors.into_iter().chain(violations).collect()
+        let unread_blocks = (self.unread_block_count > 0)
+            .then(|| format!("{} written blocks were not read back", self.unread_block_count));
+        let lost_workers = self.worker_failures.first().map(|first| {
+            format!(
+                "the volumes of {} workers are not in the result, first: {first}",
+                self.worker_failures.len()
+            )
+        });
+        errors.into_iter().chain(violations).chain(unread_blocks).chain(lost_workers).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_hosts_go_to_different_workers_and_host_counts_stay_even() {
+        assert_eq!(assign_hosts(&[900.0, 1.0, 800.0, 2.0, 3.0, 4.0], 2), [0, 0, 1, 0, 1, 1]);
+        assert_eq!(assign_hosts(&[0.0, 0.0], 3), [0, 1]);
     }
 }

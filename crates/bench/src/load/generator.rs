@@ -3,14 +3,14 @@
 //! One timer serves all volumes. It is a timerfd, because tokio's timers round up to a millisecond,
 //! which would be added to every open-loop latency.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use rand_distr::Exp1;
@@ -28,6 +28,7 @@ use super::protocol::{MAX_KEPT_ERRORS, PROBE_INTERVAL, VolumePlan, WorkerResult}
 use super::workload::Access;
 use super::{Pacing, PhasePlan, PhaseResult, Progress, VolumePhasePlan, WorkingSet};
 use crate::machine_usage::MachineCounters;
+use crate::monitor::get_unix_time;
 
 /// Bounds the interval of a workload whose rate is nearly zero.
 const MAX_ARRIVAL_INTERVAL_S: f64 = 1e6;
@@ -70,6 +71,12 @@ struct VolumeState {
     distinct_blocks: RoaringBitmap,
 }
 
+struct PhaseStart {
+    time: Instant,
+    unix_time: Duration,
+    records_due_requests: bool,
+}
+
 struct State {
     volumes: Vec<VolumeState>,
     schedule: BinaryHeap<Reverse<(Instant, usize, SourceKind)>>,
@@ -79,7 +86,11 @@ struct State {
     history_error: Option<io::Error>,
     last_request_id: u64,
     in_flight_count: u64,
-    phase_starts: Vec<Instant>,
+    dropped_count: u64,
+    max_backlog: Option<Duration>,
+    /// Since the last `get_progress`.
+    longest_pause: Duration,
+    phase_starts: Vec<PhaseStart>,
     phase_start_cpu_time: Duration,
     phase_start_counters: MachineCounters,
     records_seconds: bool,
@@ -89,6 +100,8 @@ struct State {
 pub struct Generator {
     state: RefCell<State>,
     timer: AsyncFd<OwnedFd>,
+    /// Of the latest `access_blocks`.
+    pub(super) remaining_block_count: Cell<u64>,
 }
 
 fn get_thread_cpu_time() -> Duration {
@@ -99,8 +112,7 @@ impl State {
     fn record_event(&mut self, event: Event) {
         self.checker.apply_event(&event);
         if let Some(history) = &mut self.history
-            && let Err(error) =
-                history.append_event(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), &event)
+            && let Err(error) = history.append_event(get_unix_time(), &event)
         {
             (self.history, self.history_error) = (None, Some(error));
         }
@@ -132,22 +144,78 @@ impl State {
         self.schedule.extend(due.map(|due| Reverse((due, index, kind))));
     }
 
-    fn record_completion(&mut self, index: usize, access: Access, times: RequestTimes, now: Instant) {
-        let RequestTimes { due, admitted, sent } = times;
-        let is_read = access.operation.is_read();
+    fn choose_access(&mut self, index: usize, kind: SourceKind) -> Access {
         let volume = &mut self.volumes[index];
-        let pause_start = volume.pause_meters[usize::from(is_read)].complete_request(now);
+        let source = &mut volume.sources[kind as usize];
+        source.issued_count += 1;
+        let block_count = volume.working_set.get_block_count();
+        volume.working_set.map_access(match kind {
+            SourceKind::Application => volume.phase_plan.workload.pattern.choose_access(
+                block_count,
+                &mut volume.cursor,
+                &mut self.random,
+            ),
+            SourceKind::Probe => Access {
+                operation: if source.issued_count.is_multiple_of(2) {
+                    Operation::Read
+                } else {
+                    Operation::Write
+                },
+                first_block: volume.cursor % block_count,
+                block_count: 1,
+            },
+        })
+    }
+
+    fn drop_request(&mut self, index: usize, kind: SourceKind, due: Instant) {
+        let is_read = self.choose_access(index, kind).operation.is_read();
+        self.volumes[index].pause_meters[usize::from(is_read)].drop_request(due);
+        self.dropped_count += 1;
+        if let Some(phase) = self.result.phases.last_mut() {
+            phase.dropped_count += 1;
+        }
+    }
+
+    fn iter_open_pauses(&self) -> impl Iterator<Item = (usize, Instant)> {
+        self.volumes.iter().enumerate().flat_map(|(index, volume)| {
+            volume.pause_meters.iter().filter_map(move |meter| Some((index, meter.get_open_pause_start()?)))
+        })
+    }
+
+    fn record_pause(&mut self, index: usize, pause_start: Instant, now: Instant) {
+        let pause = now - pause_start;
+        self.longest_pause = self.longest_pause.max(pause);
+        let pause_us = convert_to_microseconds(pause).max(1);
         for (phase, start) in self.result.phases.iter_mut().zip(&self.phase_starts).rev() {
-            let pause_us = &mut phase.volumes[index].pause_us;
-            *pause_us = convert_to_microseconds(now - pause_start).max(*pause_us).max(1);
-            if *start <= pause_start {
+            let result = &mut phase.volumes[index];
+            if pause_us > result.pause_us {
+                result.pause_us = pause_us;
+                result.pause_end_unix_us = (start.unix_time + (now - start.time)).as_micros() as u64;
+            }
+            if start.time <= pause_start {
                 break;
             }
         }
-        let (Some(phase), Some(start)) = (self.result.phases.last_mut(), self.phase_starts.last()) else {
+    }
+
+    fn record_completion(&mut self, index: usize, access: Access, times: RequestTimes, now: Instant) {
+        let RequestTimes { due, admitted, sent } = times;
+        let is_read = access.operation.is_read();
+        let pause_start = self.volumes[index].pause_meters[usize::from(is_read)].complete_request(now);
+        self.record_pause(index, pause_start, now);
+        let latency_us = convert_to_microseconds(now - due);
+        let group = usize::from(self.volumes[index].phase_plan.group);
+        let mut phases = self.result.phases.iter_mut().zip(&self.phase_starts);
+        if let Some((phase, start)) = phases.rfind(|(_, start)| start.time <= due)
+            && start.records_due_requests
+        {
+            phase.due_latencies[group][usize::from(is_read)].record_many(latency_us.into(), 1);
+        }
+        let (Some(phase), Some(PhaseStart { time: start, .. })) =
+            (self.result.phases.last_mut(), self.phase_starts.last())
+        else {
             return;
         };
-        let latency_us = convert_to_microseconds(now - due);
         let slowest_request = &mut phase.volumes[index].slowest_request;
         if latency_us > slowest_request.get_latency_us() {
             let [queued_us, scheduling_us, service_us] =
@@ -155,7 +223,7 @@ impl State {
             *slowest_request = SlowRequest { scheduling_us, queued_us, service_us };
         }
         let latencies = if is_read { &mut phase.read_latencies } else { &mut phase.write_latencies };
-        latencies[usize::from(volume.phase_plan.group)].record_many(latency_us.into(), 1);
+        latencies[group].record_many(latency_us.into(), 1);
         if self.records_seconds {
             phase.get_second_mut((now - *start).as_secs() as usize).record_many(latency_us.into(), 1);
         }
@@ -172,7 +240,7 @@ impl State {
         };
         let delay_us = convert_to_microseconds(now - due);
         phase.scheduling_delays.record_many(delay_us.into(), 1);
-        let bucket = phase.get_bucket_mut(now - *start);
+        let bucket = phase.get_bucket_mut(now - start.time);
         bucket.max_scheduling_delay_us = bucket.max_scheduling_delay_us.max(delay_us);
     }
 }
@@ -208,6 +276,9 @@ impl Generator {
             history_error: None,
             last_request_id: 0,
             in_flight_count: 0,
+            dropped_count: 0,
+            max_backlog: None,
+            longest_pause: Duration::ZERO,
             phase_starts: Vec::new(),
             phase_start_cpu_time: Duration::ZERO,
             phase_start_counters: MachineCounters::default(),
@@ -217,7 +288,9 @@ impl Generator {
         let timer =
             time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
         #[allow(deprecated, reason = "an OwnedFd stays open for as long as the AsyncFd owns it")]
-        let generator = Rc::new(Self { state: RefCell::new(state), timer: AsyncFd::new(timer)? });
+        let timer = AsyncFd::new(timer)?;
+        let generator =
+            Rc::new(Self { state: RefCell::new(state), timer, remaining_block_count: Cell::new(0) });
         let dispatcher = generator.clone();
         tokio::task::spawn_local(async move {
             while let Ok(mut guard) = dispatcher.timer.readable().await {
@@ -229,23 +302,22 @@ impl Generator {
     }
 
     pub fn get_progress(&self) -> Progress {
-        let state = self.state.borrow();
+        let state = &mut *self.state.borrow_mut();
+        let open_pause = state.iter_open_pauses().map(|(_, start)| start).min().map(|start| start.elapsed());
         let summary = state.checker.get_summary();
         Progress {
-            read_count: summary.read_count,
-            write_count: summary.acknowledged_write_count,
+            succeeded_count: summary.read_count + summary.acknowledged_write_count,
             error_count: state.result.error_count,
             violation_count: summary.violation_count,
-            connection_count: 0,
+            dropped_count: state.dropped_count,
+            in_flight_count: state.in_flight_count,
+            remaining_block_count: self.remaining_block_count.get(),
+            longest_pause: std::mem::take(&mut state.longest_pause).max(open_pause.unwrap_or_default()),
         }
     }
 
     pub fn get_volume_count(&self) -> usize {
         self.state.borrow().volumes.len()
-    }
-
-    pub fn get_working_set(&self, index: usize) -> WorkingSet {
-        self.state.borrow().volumes[index].working_set
     }
 
     pub fn set_working_sets(&self, sets: Vec<WorkingSet>) {
@@ -255,8 +327,8 @@ impl Generator {
         }
     }
 
-    pub fn get_written_blocks(&self, index: usize) -> RoaringBitmap {
-        self.state.borrow().volumes[index].written_blocks.clone()
+    pub fn list_written_blocks(&self) -> Vec<RoaringBitmap> {
+        self.state.borrow().volumes.iter().map(|volume| volume.written_blocks.clone()).collect()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -277,7 +349,11 @@ impl Generator {
         }
         let volumes = vec![VolumePhaseResult::default(); state.volumes.len()];
         state.result.phases.push(PhaseResult { volumes, ..PhaseResult::default() });
-        state.phase_starts.push(now);
+        let records_due_requests = plan.records_due_requests;
+        state.phase_starts.push(PhaseStart { time: now, unix_time: get_unix_time(), records_due_requests });
+        if !plan.volumes.is_empty() {
+            state.max_backlog = plan.max_backlog;
+        }
         state.phase_start_cpu_time = cpu_time;
         state.phase_start_counters = counters;
         state.records_seconds = plan.records_seconds;
@@ -291,6 +367,14 @@ impl Generator {
                 (SourceKind::Probe, previous.is_probed != plan.is_probed),
             ];
             for (kind, _) in changes.into_iter().filter(|(_, is_changed)| *is_changed) {
+                for meter_index in 0..2 {
+                    // The backlog ends with its workload, and so does a pause that only the backlog kept open.
+                    if let Some(start) = state.volumes[index].pause_meters[meter_index].get_open_pause_start()
+                    {
+                        state.record_pause(index, start, now);
+                    }
+                    state.volumes[index].pause_meters[meter_index].clear_backlog();
+                }
                 // A random offset keeps the probes from firing together.
                 let delay = state
                     .choose_interval(index, kind)
@@ -303,13 +387,21 @@ impl Generator {
         Ok(())
     }
 
-    /// Returns the results of all phases but the last, which is the one that stopped the load.
+    /// Returns the results of all phases but the last, which is the one that stopped the load. A pause that has
+    /// not ended counts until now.
     pub fn take_result(&self) -> io::Result<WorkerResult> {
         let state = &mut *self.state.borrow_mut();
         state.history_error.take().map_or(Ok(()), Err)?;
         state.history.take().map(HistoryWriter::finish).transpose()?;
+        for (index, start) in Vec::from_iter(state.iter_open_pauses()) {
+            state.record_pause(index, start, Instant::now());
+        }
         state.result.phases.pop();
-        Ok(WorkerResult { summary: state.checker.get_summary().clone(), ..std::mem::take(&mut state.result) })
+        Ok(WorkerResult {
+            summary: state.checker.get_summary().clone(),
+            unread_block_count: self.remaining_block_count.get(),
+            ..std::mem::take(&mut state.result)
+        })
     }
 
     fn arm_timer(&self, state: &State) {
@@ -337,7 +429,7 @@ impl Generator {
         self.arm_timer(state);
     }
 
-    /// Issues a source's overdue requests, up to its limit, and returns whether there was one. A source
+    /// Issues or drops a source's overdue requests, up to its limit, and returns whether there was one. A source
     /// that reaches the limit leaves the schedule, and its completions continue it.
     fn issue_due_requests(
         self: &Rc<Self>,
@@ -347,21 +439,27 @@ impl Generator {
         now: Instant,
     ) -> bool {
         let max_depth = state.volumes[index].phase_plan.workload.pattern.get_max_depth();
-        let mut has_issued = false;
+        let mut has_advanced = false;
         loop {
             let source = &state.volumes[index].sources[kind as usize];
-            match source.next_due {
-                Some(due) if due <= now && source.in_flight_count < max_depth => {
-                    self.issue_request(state, index, kind, due);
-                    let next_due = state.choose_interval(index, kind).map(|interval| due + interval);
-                    state.volumes[index].sources[kind as usize].next_due = next_due;
-                    has_issued = true;
+            let Some(due) = source.next_due else { break };
+            if due > now {
+                if has_advanced {
+                    state.set_next_due(index, kind, Some(due));
                 }
-                Some(due) if due > now && has_issued => break state.set_next_due(index, kind, Some(due)),
-                _ => break,
+                break;
+            } else if source.in_flight_count >= max_depth {
+                break;
+            } else if state.max_backlog.is_some_and(|max_backlog| now - due > max_backlog) {
+                state.drop_request(index, kind, due);
+            } else {
+                self.issue_request(state, index, kind, due);
             }
+            let next_due = state.choose_interval(index, kind).map(|interval| due + interval);
+            state.volumes[index].sources[kind as usize].next_due = next_due;
+            has_advanced = true;
         }
-        has_issued
+        has_advanced
     }
 
     fn fill_closed_loop(self: &Rc<Self>, state: &mut State, index: usize, now: Instant) {
@@ -374,27 +472,11 @@ impl Generator {
     }
 
     fn issue_request(self: &Rc<Self>, state: &mut State, index: usize, kind: SourceKind, due: Instant) {
+        let access = state.choose_access(index, kind);
         let volume = &mut state.volumes[index];
         let source = &mut volume.sources[kind as usize];
         source.in_flight_count += 1;
-        source.issued_count += 1;
         let admitted = source.unblocked_at.map_or(due, |time| time.max(due));
-        let block_count = volume.working_set.get_block_count();
-        let access = volume.working_set.map_access(match kind {
-            SourceKind::Application => {
-                let pattern = volume.phase_plan.workload.pattern;
-                pattern.choose_access(block_count, &mut volume.cursor, &mut state.random)
-            }
-            SourceKind::Probe => Access {
-                operation: if source.issued_count.is_multiple_of(2) {
-                    Operation::Read
-                } else {
-                    Operation::Write
-                },
-                first_block: volume.cursor % block_count,
-                block_count: 1,
-            },
-        });
         volume.pause_meters[usize::from(access.operation.is_read())].begin_request(due);
         state.in_flight_count += 1;
         let generator = self.clone();

@@ -1,7 +1,8 @@
 //! Pauses and latencies.
 //!
 //! A pause is a span in which a request was due and none of its kind completed. A request's clock
-//! starts when it was due. A pause counts in full in every phase that it overlaps.
+//! starts when it was due. A pause counts in full in every phase that it overlaps. A request that is
+//! dropped from a backlog stays due until the next completion of its kind, so dropping shortens no pause.
 
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::machine_usage::MachineCounters;
 
 /// Latency is recorded separately for this many groups of volumes.
-pub const GROUP_COUNT: usize = 3;
+pub const GROUP_COUNT: usize = 4;
 
 pub const TIMELINE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -23,21 +24,40 @@ pub fn convert_to_microseconds(duration: Duration) -> u32 {
 #[derive(Debug, Default)]
 pub struct PauseMeter {
     outstanding_count: u32,
+    has_dropped_request: bool,
     /// The start of the current pause, or the last completion if nothing is outstanding.
     pause_start: Option<Instant>,
 }
 
 impl PauseMeter {
+    /// Returns the start of the pause that has not ended, if a request is due.
+    pub fn get_open_pause_start(&self) -> Option<Instant> {
+        self.pause_start.filter(|_| self.outstanding_count > 0 || self.has_dropped_request)
+    }
+
+    fn open_pause(&mut self, due: Instant) {
+        self.pause_start = self.get_open_pause_start().or(self.pause_start.max(Some(due)));
+    }
+
     pub fn begin_request(&mut self, due: Instant) {
-        if self.outstanding_count == 0 {
-            self.pause_start = self.pause_start.max(Some(due));
-        }
+        self.open_pause(due);
         self.outstanding_count += 1;
+    }
+
+    pub fn drop_request(&mut self, due: Instant) {
+        self.open_pause(due);
+        self.has_dropped_request = true;
+    }
+
+    /// Forgets the dropped requests of a workload that has ended.
+    pub fn clear_backlog(&mut self) {
+        self.has_dropped_request = false;
     }
 
     /// Returns the start of the pause that ends at `now`.
     pub fn complete_request(&mut self, now: Instant) -> Instant {
         self.outstanding_count -= 1;
+        self.has_dropped_request = false;
         self.pause_start.replace(now).unwrap_or(now)
     }
 }
@@ -80,6 +100,13 @@ impl LatencyHistogram {
         self.0.len()
     }
 
+    /// Returns the number of values above `limit`.
+    pub fn count_above(&self, limit: Duration) -> u64 {
+        let steps =
+            self.0.iter_recorded().filter(|step| u128::from(step.value_iterated_to()) > limit.as_micros());
+        steps.map(|step| step.count_at_value()).sum()
+    }
+
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1000.0
     }
@@ -100,6 +127,13 @@ pub struct Quantiles {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+}
+
+impl std::fmt::Display for Quantiles {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
+        write!(formatter, "p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, p99.9 {p999_ms:.1} ms, max {max_ms:.1} ms")
+    }
 }
 
 impl From<&LatencyHistogram> for Quantiles {
@@ -150,6 +184,7 @@ pub struct VolumePhaseResult {
     pub slowest_request: SlowRequest,
     /// The longest pause of reads or writes. 0 if the volume had no request.
     pub pause_us: u32,
+    pub pause_end_unix_us: u64,
     /// Distinct blocks written from the last reset until the end of this phase.
     pub distinct_block_count: u32,
 }
@@ -159,6 +194,11 @@ pub struct PhaseResult {
     pub volumes: Vec<VolumePhaseResult>,
     pub read_latencies: [LatencyHistogram; GROUP_COUNT],
     pub write_latencies: [LatencyHistogram; GROUP_COUNT],
+    /// Of the requests that were due in this phase, whenever they completed, if the plan asks for them. Indexed by
+    /// the group, and by whether the request is a read.
+    pub due_latencies: [[LatencyHistogram; 2]; GROUP_COUNT],
+    /// The requests that exceeded `PhasePlan::max_backlog`.
+    pub dropped_count: u64,
     /// How late the generator noticed that a request was due. It is part of every latency and pause,
     /// and is caused by the generator's machine, not by the cluster.
     pub scheduling_delays: LatencyHistogram,
@@ -196,6 +236,11 @@ impl PhaseResult {
         }
         let histograms = self.read_latencies.iter_mut().chain(&mut self.write_latencies);
         histograms.zip(other.iter_latencies()).for_each(|(histogram, other)| histogram.merge(other));
+        let histograms = self.due_latencies.as_flattened_mut().iter_mut();
+        histograms
+            .zip(other.due_latencies.as_flattened())
+            .for_each(|(histogram, other)| histogram.merge(other));
+        self.dropped_count += other.dropped_count;
         self.scheduling_delays.merge(&other.scheduling_delays);
         self.timeline.resize(self.timeline.len().max(other.timeline.len()), TimelineBucket::default());
         self.timeline.iter_mut().zip(&other.timeline).for_each(|(bucket, other)| bucket.merge(other));
@@ -234,6 +279,17 @@ mod tests {
     #[test]
     fn a_pause_runs_from_the_oldest_due_request_to_any_completion() {
         assert_eq!(measure_pauses(&[(false, 0), (false, 30), (true, 40), (true, 45)]), [40, 5]);
+    }
+
+    #[test]
+    fn a_pause_runs_from_a_dropped_request_to_the_next_completion() {
+        let (origin, mut meter) = (Instant::now(), PauseMeter::default());
+        let get_time = |time_s| origin + Duration::from_secs(time_s);
+        meter.drop_request(get_time(1));
+        assert_eq!(meter.get_open_pause_start(), Some(get_time(1)));
+        meter.begin_request(get_time(20));
+        assert_eq!(meter.complete_request(get_time(25)), get_time(1));
+        assert_eq!(meter.get_open_pause_start(), None);
     }
 
     #[test]

@@ -5,8 +5,10 @@
 //! a sequence of phases that the coordinator announces, so no measurement compares two clocks.
 
 mod background;
+mod bulk;
 mod coordinator;
 mod generator;
+mod link;
 mod meter;
 mod protocol;
 mod worker;
@@ -14,11 +16,14 @@ mod working_set;
 mod workload;
 
 pub use background::{LoadOptions, VerifiedLoad};
-pub(crate) use coordinator::{Load, WorkerOptions, list_endpoints};
+pub(crate) use coordinator::{Load, LoadPlan, list_endpoints};
+pub(crate) use link::{WorkerLink, WorkerOptions};
 pub(crate) use meter::{
     LatencyHistogram, PhaseResult, Quantiles, SlowRequest, TIMELINE_INTERVAL, TimelineBucket,
 };
-pub(crate) use protocol::{PROBE_INTERVAL, PhasePlan, Progress, VolumePhasePlan};
+pub(crate) use protocol::{
+    LOCAL_MACHINE_NAME, PROBE_INTERVAL, PhasePlan, Progress, Request, Response, VolumePhasePlan,
+};
 pub(crate) use worker::{WorkerArgs, run_worker};
 pub(crate) use working_set::{WorkingSet, WorkingSetOptions};
 pub(crate) use workload::{Mix, Pacing, Pattern, Workload, create_skewed_workloads};

@@ -7,36 +7,40 @@ mod cache;
 mod cgroup;
 mod fault;
 mod fault_log;
+mod interruption;
 mod machines;
+mod monitors;
 mod outage;
 mod usage;
+mod volumes;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::signal::unix::{SignalKind, signal};
 use voldrain_api::{
-    ApplyRequest, BackgroundRequest, Client, ClientConfig, Condition, DeleteHostQuery, DetachRequest,
-    HostSecret, HostSecretRequest, LabelRequest, Node, NodeQuery, NodeState, RolloutAction, Size,
-    VolumeQuery, VolumeSpec,
+    BackgroundRequest, Client, ClientConfig, ClientError, Condition, DeleteHostQuery, DeleteVolumeQuery,
+    LabelRequest, Node, NodeQuery, NodeState, RolloutAction, VolumeQuery, WaitResult,
 };
 use voldrain_cluster::{ClusterSpec, LocalCluster, Settings, StoreKind, merge_settings, parse_setting};
 
 use self::cache::{CacheControl, CacheOptions};
 pub use self::fault::{ActiveFault, Fault};
 pub use self::fault_log::{FaultLog, Injection};
-pub use self::outage::{Outage, RestartOptions};
+pub use self::interruption::{INTERRUPTION_MESSAGE, Interruption};
+pub use self::monitors::{FleetRecord, Monitors};
+pub use self::outage::{Outage, OutageCommands, RestartOptions};
 pub use self::usage::DaemonUsage;
+use crate::load::{WorkerLink, WorkerOptions};
 use crate::machine::{Machine, Medium, inspect_medium};
 use crate::print_message;
 
-/// The longest wait for one step of a scenario.
-pub const STEP_TIMEOUT: Duration = Duration::from_secs(300);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_CONCURRENCY: usize = 256;
 
 /// How to start a temporary cluster.
@@ -88,6 +92,10 @@ pub struct ClusterOptions {
     #[arg(long)]
     pub keep_files: bool,
 
+    /// The longest wait for one step, such as a drain or a catch-up
+    #[arg(long, value_name = "DURATION", default_value = "300s", value_parser = humantime::parse_duration, help_heading = None)]
+    pub step_timeout: Duration,
+
     #[command(flatten)]
     pub cache: CacheOptions,
 }
@@ -97,8 +105,34 @@ pub fn log_progress(message: impl std::fmt::Display) {
     print_message(format_args!("{:7.1}s  {message}", START_TIME.elapsed().as_secs_f64()));
 }
 
+/// Repeats `call` for up to `timeout` while no leader answers.
+pub async fn retry_transient_errors<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
+    call: impl Fn() -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match call().await {
+            Err(error)
+                if error.downcast_ref().is_some_and(ClientError::is_transient)
+                    && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 pub struct Testbed {
     pub client: Client,
+    pub config_path: PathBuf,
+    pub step_timeout: Duration,
+    pub interruption: Rc<Interruption>,
+    /// The replicas that are not on their planned node, because that took none.
+    pub replaced_replica_count: Cell<u64>,
+    /// The workers that have connected to `--listen`.
+    workers: Vec<WorkerLink>,
     pub machine: Machine,
     /// Set if the daemons are processes of this machine.
     pub local: Option<LocalCluster>,
@@ -107,10 +141,11 @@ pub struct Testbed {
     /// Begins the name of every volume, host and label of this run.
     prefix: String,
     /// The nodes that this run has taken down and not yet brought back.
-    absent_nodes: RefCell<BTreeSet<String>>,
+    absent_nodes: RefCell<BTreeMap<String, Outage>>,
     /// One entry for each time that this run has taken a node down.
     stopped_nodes: RefCell<Vec<String>>,
-    has_paused_background: Cell<bool>,
+    /// Whether background work was paused before this run first changed that.
+    was_background_paused: Cell<Option<bool>>,
     cache: Option<CacheControl>,
 }
 
@@ -125,18 +160,6 @@ impl Drop for TemporaryCluster {
             print_message(format_args!("cannot stop the cluster in {}: {error:#}", self.0.path().display()));
         }
         machines::unmount_disks(self.0.path());
-    }
-}
-
-/// Runs `future` until it ends or the process receives SIGINT, SIGTERM or SIGHUP.
-async fn run_until_signal<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let [mut interrupt, mut terminate, mut hangup] =
-        [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?];
-    tokio::select! {
-        result = future => result,
-        _ = async { tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {}, _ = hangup.recv() => {} } } => {
-            Err(anyhow!("interrupted by a signal"))
-        }
     }
 }
 
@@ -180,6 +203,7 @@ impl ClusterOptions {
 pub fn run_on_testbed<T>(
     config: Option<&Path>,
     options: &ClusterOptions,
+    worker_options: &WorkerOptions,
     node_count: u32,
     domain_count: u32,
     body: impl AsyncFnOnce(&Testbed) -> Result<T>,
@@ -192,10 +216,11 @@ pub fn run_on_testbed<T>(
         machines::enter_private_namespaces()?;
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let interruption = Rc::new(Interruption::default());
     let Some(config) = config else {
         let temporary = options.create_directory()?;
         let directory = temporary.0.path();
-        return runtime.block_on(run_until_signal(async {
+        return runtime.block_on(interruption.run_until_signal(async {
             log_progress(format_args!("starting {node_count} nodes in {}", directory.display()));
             let prepare = |cluster: &LocalCluster| match options.isolate {
                 true => machines::create_machines(cluster.get_directory(), cluster.get_daemons()),
@@ -203,17 +228,16 @@ pub fn run_on_testbed<T>(
             };
             let spec = options.build_spec(node_count, domain_count)?;
             let cluster = LocalCluster::prepare_and_start(directory, &spec, prepare).await?;
-            body(&Testbed::new(cluster.create_client()?, Some(cluster), options)?).await
+            let testbed =
+                Testbed::open(cluster.get_config_path(), options, worker_options, interruption.clone());
+            body(&testbed.await?).await
         }));
     };
-    let client = Client::new(&ClientConfig::load(config)?)?;
-    let config = config.canonicalize()?;
-    let local = config.parent().filter(|directory| LocalCluster::exists(directory)).map(LocalCluster::open);
-    let testbed = Testbed::new(client, local.transpose()?, options)?;
     runtime.block_on(async {
-        testbed.client.get_cluster().await?;
-        let result = run_until_signal(body(&testbed)).await;
-        if let Err(error) = run_until_signal(testbed.remove_own_objects()).await {
+        let testbed = Testbed::open(config.to_owned(), options, worker_options, interruption.clone());
+        let testbed = interruption.run_until_signal(testbed).await?;
+        let result = interruption.run_until_signal(body(&testbed)).await;
+        if let Err(error) = Interruption::default().run_until_signal(testbed.remove_own_objects()).await {
             print_message(format_args!(
                 "cannot remove the volumes and labels named {}*: {error:#}",
                 testbed.prefix
@@ -224,7 +248,18 @@ pub fn run_on_testbed<T>(
 }
 
 impl Testbed {
-    fn new(client: Client, local: Option<LocalCluster>, options: &ClusterOptions) -> Result<Self> {
+    async fn open(
+        config_path: PathBuf,
+        options: &ClusterOptions,
+        worker_options: &WorkerOptions,
+        interruption: Rc<Interruption>,
+    ) -> Result<Self> {
+        let client = Client::new(&ClientConfig::load(&config_path)?)?;
+        let config_path = config_path.canonicalize()?;
+        let directory = config_path.parent().filter(|directory| LocalCluster::exists(directory));
+        let local = directory.map(LocalCluster::open).transpose()?;
+        client.get_cluster().await?;
+        let workers = WorkerLink::accept_remote(worker_options).await?;
         let mut machine = Machine::inspect(local.as_ref().map(LocalCluster::get_directory))?;
         if let Some((cluster, medium)) =
             local.as_ref().zip(machine.medium.as_mut()).filter(|_| options.isolate)
@@ -238,7 +273,7 @@ impl Testbed {
         }
         let prefix = format!("bench-{:08x}", rand::random::<u32>());
         let cache = CacheControl::new(&options.cache, &prefix, local.as_ref())?;
-        let (absent_nodes, stopped_nodes, has_paused_background) = Default::default();
+        let (absent_nodes, stopped_nodes, was_background_paused) = Default::default();
         let spec = local.as_ref().map(LocalCluster::get_spec);
         let needs_secret = options.authenticate_hosts
             || spec.is_some_and(|spec| spec.has_tls && !spec.node_settings.contains_key("trusted_networks"));
@@ -246,20 +281,20 @@ impl Testbed {
             needs_secret.then(|| voldrain_nvme::auth::Secret::from_key(rand::random()).to_text());
         Ok(Self {
             client,
+            config_path,
+            step_timeout: options.step_timeout,
+            interruption,
+            replaced_replica_count: Cell::new(0),
+            workers,
             machine,
             local,
             host_secret,
             prefix,
             absent_nodes,
             stopped_nodes,
-            has_paused_background,
+            was_background_paused,
             cache,
         })
-    }
-
-    /// Whether the nodes run on this machine, behind addresses that the hosts' namespace lacks.
-    pub fn is_isolated(&self) -> bool {
-        self.local.as_ref().is_some_and(|cluster| cluster.get_spec().is_isolated)
     }
 
     pub fn list_stopped_nodes(&self) -> Vec<String> {
@@ -276,15 +311,30 @@ impl Testbed {
         format!("{}-{suffix}", self.prefix)
     }
 
-    /// Returns the nodes that are online and have no label.
+    /// Returns the nodes that take new replicas, and that this run can restart.
     pub async fn list_usable_nodes(&self) -> Result<Vec<Node>> {
         let query =
             NodeQuery { state: Some(NodeState::Schedulable), online: Some(true), ..NodeQuery::default() };
-        Ok(self.client.list_nodes(&query).await?)
+        let mut nodes = self.client.list_nodes(&query).await?;
+        nodes.retain(|node| {
+            node.degradation.is_none() && node.disk_fault.is_none() && self.can_restart_node(&node.name)
+        });
+        Ok(nodes)
+    }
+
+    /// Waits up to `timeout` for `condition`, and longer while no leader answers.
+    pub async fn check_condition(&self, condition: &Condition, timeout: Duration) -> Result<WaitResult> {
+        retry_transient_errors(self.step_timeout, || async {
+            Ok(self.client.wait_until(condition, timeout).await?)
+        })
+        .await
     }
 
     pub async fn wait_until(&self, condition: Condition) -> Result<()> {
-        let result = self.client.wait_until(&condition, STEP_TIMEOUT).await?;
+        self.ensure_satisfied(&condition, &self.client.wait_until(&condition, self.step_timeout).await?)
+    }
+
+    pub fn ensure_satisfied(&self, condition: &Condition, result: &WaitResult) -> Result<()> {
         let blockers = result
             .blockers
             .iter()
@@ -292,67 +342,27 @@ impl Testbed {
             .map(|blocker| format!("; {}: {}", blocker.volume, blocker.message));
         ensure!(
             result.satisfied,
-            "{} remain after {STEP_TIMEOUT:?} of waiting for {:.200}{}",
+            "{} remain after {:?} of waiting for {:.200}{}",
             result.remaining_count,
-            serde_json::to_string(&condition)?,
+            self.step_timeout,
+            serde_json::to_string(condition)?,
             blockers.collect::<String>()
         );
         Ok(())
     }
 
-    /// Creates one attached volume for each pair of replica nodes, target first, and host index. The
-    /// controller places a volume without nodes. Returns the names, which sort in the given order.
-    pub async fn create_volumes(
-        &self,
-        set_name: &str,
-        size_bytes: u64,
-        placements: impl IntoIterator<Item = (Vec<String>, usize)>,
-    ) -> Result<Vec<String>> {
-        let prefix = self.get_name(set_name);
-        let create_spec = |(index, (nodes, host_index)): (usize, (Vec<String>, usize))| VolumeSpec {
-            name: format!("{prefix}-{index:07}"),
-            size: Size(size_bytes),
-            target_node: nodes.first().cloned(),
-            replica_nodes: nodes,
-            hosts: vec![format!("nqn.2026-01.io.voldrain:{prefix}-host-{host_index}")],
-            ..VolumeSpec::default()
-        };
-        let volumes: Vec<_> = placements.into_iter().enumerate().map(create_spec).collect();
-        let names: Vec<_> = volumes.iter().map(|spec| spec.name.clone()).collect();
-        let hosts = BTreeSet::from_iter(volumes.iter().flat_map(|spec| spec.hosts.clone()));
-        self.client.apply(&ApplyRequest { volumes, dry_run: false }).await?;
-        self.set_host_secrets(hosts).await?;
-        self.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
-        Ok(names)
-    }
-
+    /// The end of the run restores the former state.
     pub async fn set_background_paused(&self, paused: bool) -> Result<()> {
-        self.has_paused_background.set(true);
+        if self.was_background_paused.get().is_none() {
+            self.was_background_paused.set(Some(self.client.get_background().await?.paused));
+        }
         self.client.set_background(&BackgroundRequest { paused }).await?;
-        self.has_paused_background.set(paused);
         Ok(())
-    }
-
-    async fn set_host_secrets(&self, hosts: BTreeSet<String>) -> Result<()> {
-        let Some(secret) = &self.host_secret else { return Ok(()) };
-        (stream::iter(hosts).map(Ok).try_for_each_concurrent(REQUEST_CONCURRENCY, async |host_nqn| {
-            let request = HostSecretRequest {
-                host_nqn,
-                secret: Some(HostSecret(secret.clone())),
-                revoke_previous: false,
-            };
-            self.client.set_host_secret(&request).await?;
-            self.wait_until(Condition::HostSecretApplied { host_nqn: request.host_nqn }).await
-        }))
-        .await
     }
 
     async fn remove_own_objects(&self) -> Result<()> {
         log_progress("removing the benchmark's volumes and labels");
         self.restore_absent_nodes().await?;
-        if self.has_paused_background.get() {
-            self.set_background_paused(false).await?;
-        }
         let client = &self.client;
         for rollout in client.list_rollouts().await? {
             let is_finished = rollout.state.is_finished();
@@ -371,20 +381,19 @@ impl Testbed {
         let query = VolumeQuery { search: Some(self.prefix.clone()), ..VolumeQuery::default() };
         let volumes = stream::iter(client.list_volumes(&query).await?).map(anyhow::Ok);
         (volumes.try_for_each_concurrent(REQUEST_CONCURRENCY, async |volume| {
-            for attachment in volume.attachments {
-                client
-                    .detach(&volume.name, &DetachRequest { host_nqn: attachment.host_nqn, force: false })
-                    .await?;
-            }
-            client.delete_volume(&volume.name, &Default::default()).await?;
+            client.delete_volume(&volume.name, &DeleteVolumeQuery { force: true }).await?;
             Ok(())
         }))
         .await?;
-        for host in client.list_hosts(&Default::default()).await? {
-            if host.host_nqn.contains(&self.prefix) {
-                client.delete_host(&host.host_nqn, &DeleteHostQuery { force: true }).await?;
-            }
+        if let Some(paused) = self.was_background_paused.get() {
+            self.set_background_paused(paused).await?;
         }
-        Ok(())
+        let mut hosts = client.list_hosts(&Default::default()).await?;
+        hosts.retain(|host| host.host_nqn.contains(&self.prefix));
+        (stream::iter(hosts).map(Ok).try_for_each_concurrent(REQUEST_CONCURRENCY, async |host| {
+            client.delete_host(&host.host_nqn, &DeleteHostQuery { force: true }).await?;
+            Ok(())
+        }))
+        .await
     }
 }
