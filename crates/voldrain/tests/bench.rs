@@ -1,12 +1,15 @@
 //! The demo and the benchmarks, at small sizes, on real processes.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use voldrain_api::LabelRequest;
 use voldrain_cluster::{ClusterGuard, ClusterSpec, LocalCluster};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_voldrain");
@@ -38,6 +41,26 @@ fn run_cycle(arguments: &str) -> Value {
 fn start_cluster(directory: &Path, node_count: usize) -> ClusterGuard {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(LocalCluster::up(directory, &ClusterSpec::new(BINARY, node_count))).unwrap().into_guard()
+}
+
+/// Starts a benchmark with JSON output, and returns once it has logged a line with `text`.
+fn start_until_logged(directory: &Path, arguments: &str, text: &str) -> Child {
+    let mut command = build_command(directory, arguments);
+    let mut benchmark =
+        command.args(["-o", "json"]).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut stderr = BufReader::new(benchmark.stderr.take().unwrap());
+    assert!(stderr.by_ref().lines().any(|line| line.unwrap().contains(text)));
+    benchmark.stderr = Some(stderr.into_inner());
+    benchmark
+}
+
+/// Returns the report of a run that ends with `exit_code`, and its failures as one string.
+fn parse_failed_report(benchmark: Child, exit_code: i32) -> (Value, String) {
+    let output = benchmark.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(exit_code), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let failures = report["failures"].to_string();
+    (report, failures)
 }
 
 fn count_entries(directory: &Path) -> usize {
@@ -87,6 +110,12 @@ fn patch_cycle_writes_reports_and_a_history_that_checks_offline() {
     assert_eq!(drain["counts"]["switchover_count"], report["waves"][0]["target_count"]);
     assert_eq!(drain["counts"]["catch_up_bytes"], 0);
     assert_eq!(drain["new_connection_count"], 0);
+    let steps = report["steps"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(steps.iter().map(|step| &step["step"])), ["drain", "retire", "catch-up"]);
+    assert!(
+        steps.iter().all(|step| step["is_finished"] == true && step["nodes"].as_array().unwrap().len() == 2)
+    );
+    assert!(report["machines"]["round_trip"]["count"].as_u64() > Some(0));
     assert_eq!(report["control"]["phase_starts"].as_array().unwrap().len(), 4);
     assert!(std::fs::read_to_string(directory.path().join("out/report.html")).unwrap().contains("<polyline"));
 
@@ -112,12 +141,178 @@ fn a_frozen_node_shows_as_a_pause_of_its_volumes() {
     // Nothing can detect a frozen node sooner than the interval of its heartbeats.
     assert!(report["run"]["worst_pause_ms"].as_f64() > Some(250.0));
     assert_eq!(report["run"]["slowest_volumes"][0]["cause"], "failure");
+    assert!(report["run"]["longest_product_pause"]["pause_ms"].as_f64() > Some(0.0));
     // The other targets waited for their replicas on the frozen node.
     let volumes = report["run"]["slowest_volumes"].as_array().unwrap();
     assert!(
         volumes.iter().any(|volume| volume["wait"]["node"] == report["waves"][0]["nodes"][0]),
         "{volumes:?}"
     );
+}
+
+#[test]
+fn an_interrupted_run_reports_what_it_has_measured() {
+    let directory = TempDir::new().unwrap();
+    let flags = format!("{SMALL_CYCLE} --nodes 6 --away 1h --report-dir out");
+    let benchmark = start_until_logged(directory.path(), &flags, "stopping the nodes");
+    kill_process(Pid::from_child(&benchmark), Signal::TERM).unwrap();
+    let (report, failures) = parse_failed_report(benchmark, 1);
+    assert!(report["is_interrupted"] == true && failures.contains("interrupted by a signal"), "{failures}");
+    assert_eq!(report["steps"][0]["step"], "drain");
+    assert!(report["run"]["worst_pause_ms"].as_f64() > Some(0.0));
+    assert!(directory.path().join("out/report.txt").exists());
+}
+
+#[test]
+fn a_pause_that_has_not_ended_is_reported_and_so_are_the_unread_blocks() {
+    let directory = TempDir::new().unwrap();
+    let cluster = start_cluster(&directory.path().join("cluster"), 4);
+    let flags =
+        format!("{SMALL_CYCLE} --scenario external-faults --duration 1h --config cluster/config.toml");
+    let mut benchmark = start_until_logged(directory.path(), &flags, "measuring");
+    let nodes = ["node-0", "node-1", "node-2", "node-3"];
+    cluster.freeze(&nodes).unwrap();
+    let mut lines = BufReader::new(benchmark.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("in flight")));
+    kill_process(Pid::from_child(&benchmark), Signal::INT).unwrap();
+    assert!(lines.any(|line| line.contains("removing")));
+    cluster.thaw(&nodes).unwrap();
+    let (report, failures) = parse_failed_report(benchmark, 1);
+    assert!(failures.contains("written blocks were not read back"), "{failures}");
+    // The read-back of an interrupted run waits for 10 s.
+    assert!(report["run"]["worst_pause_ms"].as_f64() > Some(10_000.0));
+}
+
+#[test]
+fn requests_dropped_from_a_backlog_shorten_no_pause() {
+    let flags =
+        "--nodes 4 --scenario stalls --stall-count 1 --stall-time 700ms --stall-gap 500ms --max-backlog 1ms";
+    let arguments = format!("{} {flags}", SMALL_CYCLE.replace("--probes 1", "--probes 2"));
+    let report = run_benchmark(TempDir::new().unwrap().path(), &arguments);
+    assert!(report["run"]["dropped_request_count"].as_u64() > Some(0));
+    // Nothing can detect a frozen target sooner than the interval of its heartbeats.
+    assert!(report["run"]["worst_pause_ms"].as_f64() > Some(250.0));
+    let row = &report["stalls"][0];
+    assert!(row["group"] == "moved" && row["delayed_percent"].as_f64() > Some(0.0), "{row}");
+    assert!(row["control"]["request_count"].as_u64() > Some(0), "{row}");
+}
+
+#[test]
+fn replicas_go_elsewhere_if_their_planned_node_takes_none() {
+    let directory = TempDir::new().unwrap();
+    let cluster = start_cluster(&directory.path().join("cluster"), 5);
+    // A full stderr blocks the benchmark at its first message, which follows the plan and precedes the creation.
+    let (mut reader, mut stderr) = UnixStream::pair().unwrap();
+    stderr.set_nonblocking(true).unwrap();
+    while stderr.write(b".").is_ok() {}
+    stderr.set_nonblocking(false).unwrap();
+    let flags =
+        format!("{SMALL_CYCLE} --scenario soak --duration 200ms -o json --config cluster/config.toml");
+    let benchmark =
+        build_command(directory.path(), &flags).stdout(Stdio::piped()).stderr(OwnedFd::from(stderr)).spawn();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = cluster.create_client().unwrap();
+        while !client.get_background().await.unwrap().paused {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        let request =
+            LabelRequest { nodes: vec!["node-4".to_owned()], label: "repair".to_owned(), reason: None };
+        client.cordon(&request).await.unwrap();
+    });
+    std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+    let report = parse_report(benchmark.unwrap().wait_with_output().unwrap());
+    assert!(report["setup"]["replaced_replica_count"].as_u64() > Some(0));
+}
+
+#[test]
+fn the_last_replica_of_some_volumes_crashes_and_they_resume_without_it() {
+    let report = run_cycle("--nodes 6 --layout uneven --wave-size 2 --scenario second-crash --away 1s");
+    assert!(report["waves"][0]["dependent_volume_count"].as_u64() > Some(0));
+    let crash = &report["second_crash"];
+    assert!(crash["missed_bytes"] == 128 << 10 && crash["resume_s"].is_number(), "{crash}");
+}
+
+#[test]
+fn each_kind_of_copy_is_measured_beside_a_control() {
+    for (kind, node) in [("catch-up", "node-0"), ("rebuild", "node-4"), ("balance", "node-4")] {
+        let copy = &run_cycle(&format!("--nodes 5 --scenario copy --copy {kind} --control 500ms"))["copy"];
+        assert!(copy["node"] == node && copy["is_finished"] == true, "{copy}");
+        assert!(copy["copied_bytes"].as_u64() > Some(1 << 20), "{copy}");
+        assert!(copy["control_write_p99_ms"].as_f64() > Some(0.0), "{copy}");
+    }
+}
+
+const ROLLOUT_RUN: &str =
+    "--scenario rollout-run --wave-size 2 --away 500ms --rollout-option=--settle-time=0s";
+
+fn check_rollout_run(report: &Value) {
+    let rollout = &report["rollout"];
+    assert!(rollout["wave_count"].as_u64() >= Some(3) && rollout["victim"].is_string(), "{rollout}");
+    assert!(!rollout["restarted_leaders"].as_array().unwrap().is_empty(), "{rollout}");
+    assert_eq!(report["steps"][0]["step"], "drain-and-retire");
+}
+
+#[test]
+fn a_real_rollout_restarts_the_leaders_machine_beside_a_crash() {
+    check_rollout_run(&run_cycle(&format!("--nodes 8 --waves 3 {ROLLOUT_RUN}")));
+}
+
+/// The machines of `scripts/run-fleet`, each on a loopback address of its own. Dropping it stops them.
+struct Fleet(TempDir);
+
+impl Fleet {
+    const MACHINE_COUNT: usize = 9;
+
+    fn run_script(&self, arguments: &str) -> bool {
+        let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/run-fleet"));
+        command
+            .args(arguments.split(' '))
+            .current_dir(&self.0)
+            .env("VOLDRAIN", BINARY)
+            .env("PROBE_PORT", "0");
+        command.status().unwrap().success()
+    }
+
+    fn run_on_machines(&self, action: &str) -> bool {
+        let run = |index| self.run_script(&format!("{action} fleet m{index} data-{index} logs-{index}"));
+        (0..Self::MACHINE_COUNT).filter(|index| !run(*index)).count() == 0
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        self.run_on_machines("stop");
+    }
+}
+
+#[test]
+#[ignore = "needs etcd"]
+fn workers_restart_the_machines_of_a_fleet_and_probe_each_of_them() {
+    let fleet = Fleet(TempDir::new().unwrap());
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let get_address = |index: usize| format!("127.{high}.{low}.{}", index + 2);
+    let describe_machine = |index| {
+        let roles = ["node,load,benchmark", "node,load", "node,load,control"]
+            [usize::from(index > 0) + usize::from(index > 5)];
+        format!("m{index} {} {roles}\r\n", get_address(index))
+    };
+    let machines = String::from_iter((0..Fleet::MACHINE_COUNT).map(describe_machine));
+    std::fs::write(fleet.0.path().join("machines"), format!("# A comment\r\n{machines}")).unwrap();
+    assert!(
+        fleet.run_script(
+            r#"prepare fleet machines shards=1 capacity="1TiB" trusted_networks=["127.0.0.0/8"]"#
+        )
+    );
+    assert!(fleet.run_on_machines("start"));
+
+    let flags =
+        format!("--config fleet/client.toml --listen {}:7450 --workers 9 --layout automatic", get_address(0));
+    let cycle = SMALL_CYCLE.replace("--hosts 4", "--hosts 9");
+    let report =
+        run_benchmark(fleet.0.path(), &format!("{cycle} --no-control {flags} --waves 3 {ROLLOUT_RUN}"));
+    check_rollout_run(&report);
+    assert_eq!(report["machines"]["machine_count"], Fleet::MACHINE_COUNT);
+    assert_ne!(report["run"]["longest_pauses"][0]["culprit"], "unknown");
 }
 
 #[test]
@@ -261,6 +456,17 @@ fn privileged_cut_between_two_nodes_is_named_and_fails_nothing_over() {
     let fault = run_fault("fault", "node-cut");
     assert_eq!(fault["events"]["link-degraded"]["count"], 1, "{fault}");
     assert!(fault["events"]["failover"].is_null(), "{fault}");
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn privileged_disk_stall_delays_the_writes_of_the_victims_targets() {
+    let report =
+        run_cycle("--nodes 6 --scenario stalls-mid-wave --stall disk --stall-count 2 --stall-gap 300ms");
+    let mut rows = report["stalls"].as_array().unwrap().iter();
+    assert!(rows.any(|row| row["group"] == "moved"
+        && row["requests"] == "writes"
+        && row["delayed_percent"].as_f64() > Some(0.0)));
 }
 
 #[test]

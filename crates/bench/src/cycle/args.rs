@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Serialize;
 
-use crate::load::{Mix, WorkerOptions, WorkingSetOptions};
+use super::copy::CopyKind;
+use super::stalls::StallOptions;
+use crate::load::{MissedWriteOptions, Mix, WorkerOptions, WorkingSetOptions};
 use crate::testbed::{ClusterOptions, Fault, RestartOptions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -16,6 +18,8 @@ pub enum Scenario {
     Cycle,
     /// The cycle, and another node is killed while the wave is away
     KillMidWave,
+    /// The cycle, and the node on which the most volumes depend alone is killed, and stays down until the wave is in sync
+    SecondCrash,
     /// The cycle, and the leading controller is killed during the drain
     KillLeader,
     /// The cycle, with SIGKILL after the drain instead of a retirement
@@ -30,6 +34,12 @@ pub enum Scenario {
     Fault,
     /// The cycle, with the fault scenario while the wave is away
     FaultMidWave,
+    /// One node stalls briefly and repeatedly
+    Stalls,
+    /// The cycle, with the stalls scenario while the wave is away
+    StallsMidWave,
+    /// Load for --control, then one --copy into one node for up to --duration
+    Copy,
     /// A rollout over all nodes, while volumes are created, attached, detached and deleted
     Rollout,
     /// `rollout run` over --waves waves, the leader's machine among them. Another node is killed in mid wave
@@ -46,7 +56,13 @@ impl Scenario {
     pub fn has_drain(self) -> bool {
         matches!(
             self,
-            Self::Cycle | Self::KillMidWave | Self::KillLeader | Self::NoRetirement | Self::FaultMidWave
+            Self::Cycle
+                | Self::KillMidWave
+                | Self::KillLeader
+                | Self::NoRetirement
+                | Self::FaultMidWave
+                | Self::SecondCrash
+                | Self::StallsMidWave
         )
     }
 
@@ -133,7 +149,7 @@ pub struct CycleArgs {
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     pub away: Duration,
 
-    /// The length of the soak and external-faults scenarios, or of --fault [default: 60s, or 30s of a fault]
+    /// The length of the soak and external-faults scenarios, of --fault or of --copy [default: 60s, or 30s of a fault]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
 
@@ -150,6 +166,10 @@ pub struct CycleArgs {
     #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub rollout_option: Vec<String>,
 
+    /// What the copy scenario measures
+    #[arg(long, value_enum, default_value_t)]
+    pub copy: CopyKind,
+
     /// Skip the control run
     #[arg(long)]
     pub no_control: bool,
@@ -163,6 +183,12 @@ pub struct CycleArgs {
 
     #[command(flatten)]
     pub report: ReportOptions,
+
+    #[command(flatten)]
+    pub stalls: StallOptions,
+
+    #[command(flatten)]
+    pub missed: MissedWriteOptions,
 
     #[command(flatten)]
     pub cluster: ClusterOptions,
@@ -191,8 +217,8 @@ pub struct FaultOptions {
         conflicts_with_all = ["no_control", "away", "listen", "stop_command", "external_restart"])]
     pub fault: Option<Fault>,
 
-    /// The load before --fault, with which it is compared
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration, requires = "fault")]
+    /// The load before --fault or --copy, with which it is compared
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     pub control: Duration,
 
     /// The load after --fault that is measured with it

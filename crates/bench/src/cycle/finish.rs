@@ -10,10 +10,12 @@ use tokio::time::{sleep, timeout};
 use super::args::Scenario;
 use super::long_pauses::Evidence;
 use super::machine_report::MachineReport;
+use super::node_timing::{Step, StepTiming};
 use super::phase::{Phase, ROLLOUT_PHASE};
 use super::report::{ControllerQuantiles, Report, Settings, Setup};
 use super::run::Run;
 use super::slow_volumes::add_waits;
+use super::stalls::summarize_stalls;
 use super::statistics::summarize_phases;
 use super::time_table::{BaseTimes, StepReport};
 use crate::testbed::{Injection, Monitors, log_progress};
@@ -87,6 +89,9 @@ impl Run<'_> {
         for fault in &mut self.faults {
             fault.complete(&self.phases, &result.phases, events);
         }
+        if let Some(second_crash) = &mut self.second_crash {
+            second_crash.complete(&self.phases, &result.phases);
+        }
         let measured_phases = self.phases.iter().filter(|phase| phase.name.is_some() && !phase.is_control);
         let machines =
             MachineReport::new(&fleet, &Vec::from_iter(measured_phases.map(Phase::get_unix_period)));
@@ -108,6 +113,9 @@ impl Run<'_> {
                 .collect(),
             faults: self.faults,
             rollout: self.rollout,
+            stalls: summarize_stalls(&self.phases, &result.phases),
+            second_crash: self.second_crash,
+            copy: self.copy,
             machine: testbed.machine.clone(),
             switchover_hold: (&self.sampler.summary.switchover_pauses).into(),
             churned_volume_count: self.churned_volume_count,
@@ -125,9 +133,21 @@ impl Run<'_> {
         };
         for measurement in [&mut report.measurements.run].into_iter().chain(&mut report.measurements.control)
         {
+            // The waves of a rollout have no phases of their own.
+            for pause in measurement.longest_pauses.iter_mut().chain(&mut measurement.longest_product_pause) {
+                let is_earlier = |timing: &&StepTiming| {
+                    timing.step == Step::DrainAndRetire && timing.start_unix_time < pause.unix_period.end
+                };
+                pause.wave =
+                    self.timings.iter().rfind(is_earlier).map_or(pause.wave, |timing| timing.wave_index + 1);
+            }
             if timeout(CONTROLLER_TIMEOUT, add_waits(&testbed.client, measurement)).await.is_err() {
                 log_progress(format_args!("cannot list the long waits within {CONTROLLER_TIMEOUT:?}"));
             }
+        }
+        if let (Some(copy), Some(control)) = (&mut report.copy, &report.measurements.control) {
+            copy.write_p99_ms = report.measurements.run.write_latency.p99_ms;
+            copy.control_write_p99_ms = control.write_latency.p99_ms;
         }
         report.complete_waves(&self.phases, &result.phases);
         report.failures.extend(result.list_failures());

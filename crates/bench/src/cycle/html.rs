@@ -4,6 +4,7 @@ use maud::{DOCTYPE, Markup, html};
 
 use super::charts::{render_pause_distribution, render_timeline};
 use super::report::Report;
+use super::stalls::{STALL_HEADER, STALL_TITLE, list_stall_rows};
 use super::text::{LATENCY_HEADER, PAUSE_HEADER};
 use super::time_table::{TIME_HEADER, TIME_TITLE, list_time_rows};
 
@@ -43,6 +44,10 @@ pub fn render_page(report: &Report) -> Markup {
                     h2 { (TIME_TITLE) }
                     (render_table(&TIME_HEADER, list_time_rows(&report.steps)))
                     @for step in &report.steps { p { (step.describe_tail()) } }
+                }
+                @if !report.stalls.is_empty() {
+                    h2 { (STALL_TITLE) }
+                    (render_table(&STALL_HEADER, list_stall_rows(&report.stalls)))
                 }
                 h2 { "Pause of each volume, in milliseconds" }
                 p {

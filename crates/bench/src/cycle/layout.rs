@@ -30,13 +30,15 @@ pub enum Group {
     /// Another of its replicas is.
     Replica,
     Bystander,
+    /// It has no full replica outside the victim and the wave. Only the stall and second-crash scenarios have this group.
+    Dependent,
 }
 
 impl Group {
-    pub const ALL: [Self; 3] = [Self::Moved, Self::Replica, Self::Bystander];
+    pub const ALL: [Self; 4] = [Self::Moved, Self::Replica, Self::Bystander, Self::Dependent];
 
     pub fn get_name(self) -> &'static str {
-        ["moved", "replica", "bystander"][self as usize]
+        ["moved", "replica", "bystander", "dependent"][self as usize]
     }
 }
 

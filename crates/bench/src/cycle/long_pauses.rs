@@ -79,10 +79,10 @@ impl std::fmt::Display for LongPause {
                 let role = node
                     .as_ref()
                     .map_or("its host", |node| if node == target_node { "its target" } else { "a replica" });
+                let kind = kind.get_name();
                 write!(
                     formatter,
-                    "the {} of {machine} ({role}) stalled for {duration_ms:.0} ms",
-                    kind.get_name()
+                    "the longest stall was {duration_ms:.0} ms, of the {kind} of {machine} ({role})"
                 )?;
             }
         }

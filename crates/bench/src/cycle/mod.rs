@@ -2,6 +2,7 @@
 
 mod args;
 mod charts;
+mod copy;
 mod counters;
 mod fault;
 mod fault_report;
@@ -20,7 +21,9 @@ mod report_files;
 mod rollout;
 mod rollout_run;
 mod run;
+mod second_crash;
 mod slow_volumes;
+mod stalls;
 mod statistics;
 mod text;
 mod time_table;
@@ -37,17 +40,20 @@ use voldrain_types::BLOCK_SIZE;
 
 pub use self::args::CycleArgs;
 use self::args::{Layout, Scenario};
+use self::copy::CopyKind;
 use self::layout::NodeLocation;
 use self::progress::run_with_progress;
 pub use self::report::Report;
 use self::report::{Settings, Setup};
 pub use self::rollout_run::{RestartNodeArgs, request_restart};
 use self::run::Run;
+use self::stalls::StallKind;
 use crate::load::{LoadPlan, PROBE_INTERVAL, create_skewed_workloads};
 use crate::testbed::{FaultLog, INTERRUPTION_MESSAGE, Testbed, log_progress, run_on_testbed};
 
 const VOLUMES_PER_NODE: usize = 150;
 const VOLUMES_PER_HOST: usize = 30;
+const PROBED_GROUP_COUNT: usize = 3;
 const DEFAULT_DOMAIN_COUNT: u32 = 10;
 
 pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
@@ -55,11 +61,22 @@ pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
         args.fault.fault.is_none() || matches!(args.scenario, Scenario::Fault | Scenario::FaultMidWave),
         "--fault needs --scenario fault or fault-mid-wave"
     );
+    ensure!(
+        args.scenario != Scenario::Copy || config.is_none(),
+        "--scenario copy needs a temporary cluster: remove --config"
+    );
+    if args.scenario == Scenario::SecondCrash {
+        args.missed.scatter_writes(args.volume_size, 1)?;
+    }
     if let Some(directory) = &args.report.report_dir {
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
-    let default_domain_count = if args.layout == Layout::Domains { DEFAULT_DOMAIN_COUNT } else { args.nodes };
+    let default_domain_count = if args.layout == Layout::Domains && args.scenario != Scenario::Copy {
+        DEFAULT_DOMAIN_COUNT
+    } else {
+        args.nodes
+    };
     let domain_count = args.failure_domains.unwrap_or(default_domain_count.min(args.nodes));
     ensure!(
         args.scenario != Scenario::Placement
@@ -69,7 +86,11 @@ pub fn run_cycle(args: &CycleArgs, config: Option<&Path>) -> Result<Report> {
         "--scenario placement needs --nodes as a multiple of --failure-domains, and no --layout or --wave-size"
     );
     let mut options = args.cluster.clone();
-    options.isolate |= args.fault.fault.is_some();
+    options.isolate |= args.fault.fault.is_some() || args.stalls.stall == StallKind::Disk;
+    if args.scenario == Scenario::Copy && args.copy == CopyKind::Verify {
+        let setting = format!("policy.verify_interval={}ms", copy::get_verify_interval(args).as_millis());
+        options.controller_setting.push(voldrain_cluster::parse_setting(&setting)?);
+    }
     run_on_testbed(config, &options, &args.worker, args.nodes, domain_count, async |testbed| {
         let report = run_scenario(args, testbed).await?;
         // The removal of many volumes takes a while, and may be interrupted.
@@ -108,7 +129,10 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     let get_names =
         |nodes: &Vec<usize>| nodes.iter().map(|node| locations[*node].node.clone()).collect::<Vec<_>>();
     let overlapped_waves = if cordon.is_some() { &[] } else { &waves[..] };
-    let placements = layout::place_replicas(&locations, layout, overlapped_waves, volume_count, &mut random)?;
+    let placements = match args.scenario {
+        Scenario::Copy => copy::place_replicas(locations.len(), volume_count, &mut random),
+        _ => layout::place_replicas(&locations, layout, overlapped_waves, volume_count, &mut random)?,
+    };
     // Hosts take consecutive volumes, so that a host's volumes do not share a target node.
     let placements = placements
         .iter()
@@ -119,7 +143,7 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     let working_sets = args.working_set.divide_working_set(args.volume_size, &workloads)?;
 
     // Background repair would undo a layout that the benchmark has chosen.
-    if layout != Layout::Automatic {
+    if layout != Layout::Automatic || args.scenario == Scenario::Copy {
         testbed.set_background_paused(true).await?;
     }
     let mut fault_log = FaultLog::start(&testbed.client).await?;
@@ -134,6 +158,7 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
         testbed.create_volumes("fleet", args.volume_size.as_u64(), placements),
     )
     .await?;
+    let creation_period = start_time..Instant::now();
     let create_s = start_time.elapsed().as_secs_f64();
     let start_time = Instant::now();
     let query = VolumeQuery { search: Some(testbed.get_name("fleet")), ..VolumeQuery::default() };
@@ -142,7 +167,7 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
 
     log_progress("connecting the hosts");
     let start_time = Instant::now();
-    let probe_iops = (args.probes * layout::Group::ALL.len()) as f64 / PROBE_INTERVAL.as_secs_f64();
+    let probe_iops = (args.probes * PROBED_GROUP_COUNT) as f64 / PROBE_INTERVAL.as_secs_f64();
     let rates = Vec::from_iter(
         workloads.iter().map(|workload| workload.get_iops() + probe_iops / volume_count as f64),
     );
@@ -206,6 +231,10 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
                 (Scenario::Fault, Some(fault)) => run.run_faults_alone(fault).await,
                 (Scenario::Rollout, _) => run.run_rollout(wave_size).await,
                 (Scenario::RolloutRun, _) => run.run_rollout_command(wave_size).await,
+                (Scenario::Stalls, _) => run.run_stalls_alone().await,
+                (Scenario::Copy, _) => {
+                    run.run_copy(&get_names(&Vec::from_iter(0..node_count)), creation_period).await
+                }
                 _ if let Some(cordon) = &cordon => run.run_placement(cordon, wave_size).await,
                 _ if is_steady => run.run_steady_load().await,
                 _ => run.run_waves(waves).await,

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use voldrain_api::Volume;
 
 use super::layout::Group;
+use super::victims::is_dependent;
 use crate::load::PhaseResult;
 
 pub const AWAY_PHASE: &str = "away";
@@ -13,7 +14,7 @@ pub const NODE_FAILURE_PHASE: &str = "node-failure";
 pub const ROLLOUT_PHASE: &str = "rollout";
 
 /// What a wave does to each volume.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct WaveImpact {
     /// As they were before the wave.
     pub volumes: Vec<Volume>,
@@ -23,6 +24,17 @@ pub struct WaveImpact {
     /// The number of its full replicas that go away.
     pub overlaps: Vec<usize>,
     pub probes: Vec<bool>,
+}
+
+impl WaveImpact {
+    /// Moves the volumes whose full replicas outside `wave` are all on `victims` to `Group::Dependent`.
+    pub fn mark_dependent_volumes(&mut self, wave: &[String], victims: &[String]) {
+        for (volume, group) in self.volumes.iter().zip(&mut self.groups) {
+            if is_dependent(volume, wave, victims) {
+                *group = Group::Dependent;
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

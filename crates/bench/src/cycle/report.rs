@@ -8,6 +8,7 @@ use voldrain_history::Summary;
 use voldrain_types::BLOCK_SIZE;
 
 use super::args::{Layout, Scenario};
+use super::copy::CopyReport;
 use super::counters::Counts;
 use super::fault_report::FaultReport;
 use super::layout::{Group, count_overlap};
@@ -16,7 +17,9 @@ use super::machine_report::MachineReport;
 use super::phase::{Phase, ROLLOUT_PHASE};
 use super::placement_report::PlacementReport;
 use super::rollout_run::RolloutRunReport;
+use super::second_crash::SecondCrashReport;
 use super::slow_volumes::SlowVolume;
+use super::stalls::StallRow;
 use super::time_table::StepReport;
 use crate::load::{Mix, PhaseResult, Quantiles};
 use crate::machine::Machine;
@@ -197,6 +200,9 @@ pub struct Report {
     pub machines: MachineReport,
     pub faults: Vec<FaultReport>,
     pub rollout: Option<RolloutRunReport>,
+    pub stalls: Vec<StallRow>,
+    pub second_crash: Option<SecondCrashReport>,
+    pub copy: Option<CopyReport>,
     #[serde(flatten)]
     pub measurements: Measurements,
 }

@@ -10,7 +10,8 @@ use tokio::time::sleep;
 use voldrain_api::{Condition, Volume, VolumeQuery};
 use voldrain_types::control::HEARTBEAT_INTERVAL;
 
-use super::args::CycleArgs;
+use super::args::{CycleArgs, Scenario};
+use super::copy::CopyReport;
 use super::counters::{CounterSampler, Counts};
 use super::fault_report::FaultReport;
 use super::layout;
@@ -19,6 +20,7 @@ use super::phase::{Phase, WaveImpact};
 use super::placement_report::PlacementReport;
 use super::report::WaveReport;
 use super::rollout_run::RolloutRunReport;
+use super::second_crash::SecondCrashReport;
 use crate::load::{Load, PhasePlan, VolumePhasePlan, Workload};
 use crate::monitor::get_unix_time;
 use crate::testbed::{DaemonUsage, FaultLog, Testbed, log_progress};
@@ -37,15 +39,17 @@ pub struct Run<'a> {
     pub churned_volume_count: u64,
     pub placement: Option<PlacementReport>,
     pub rollout: Option<RolloutRunReport>,
+    pub second_crash: Option<SecondCrashReport>,
+    pub copy: Option<CopyReport>,
     pub timings: Vec<StepTiming>,
     /// Measured during the control run.
     pub daemon_usage: Option<DaemonUsage>,
     pub load: Load,
     pub initial_counts: Counts,
     pub fault_log: FaultLog,
+    pub workloads: Vec<Workload>,
+    pub impact: Rc<WaveImpact>,
     query: VolumeQuery,
-    workloads: Vec<Workload>,
-    impact: Rc<WaveImpact>,
 }
 
 impl<'a> Run<'a> {
@@ -72,6 +76,8 @@ impl<'a> Run<'a> {
             churned_volume_count: 0,
             placement: None,
             rollout: None,
+            second_crash: None,
+            copy: None,
             timings: Vec::new(),
             daemon_usage: None,
             load,
@@ -105,25 +111,34 @@ impl<'a> Run<'a> {
         self.sample_counts().await
     }
 
-    /// Groups the volumes for the absence of `nodes`, moves the probes, and runs the warm-up.
-    pub async fn run_warm_up(&mut self, volumes: &[Volume], nodes: &[String]) -> Result<()> {
+    /// Groups the volumes for the absence of `nodes`, and chooses the probes.
+    pub fn build_impact(&mut self, volumes: &[Volume], nodes: &[String]) -> WaveImpact {
         let absent_nodes = nodes.to_vec();
         let nodes: HashSet<&str> = nodes.iter().map(String::as_str).collect();
         let groups: Vec<_> = volumes.iter().map(|volume| layout::classify_volume(volume, &nodes)).collect();
         let overlaps: Vec<_> = volumes.iter().map(|volume| layout::count_overlap(volume, &nodes)).collect();
         let probes = layout::choose_probes(&groups, &overlaps, self.args.probes, &mut self.random);
-        let plans = (self.workloads.iter().zip(&groups).zip(&probes))
+        WaveImpact { volumes: volumes.to_vec(), absent_nodes, groups, overlaps, probes }
+    }
+
+    /// Begins a phase that is not reported, from which on the load has the groups and probes of `impact`.
+    pub async fn set_impact(&mut self, impact: Rc<WaveImpact>) -> Result<()> {
+        let volumes = (self.workloads.iter().zip(&impact.groups).zip(&impact.probes))
             .map(|((&workload, &group), &is_probed)| VolumePhasePlan {
                 workload,
                 group: group as u8,
                 is_probed,
             })
             .collect();
-        self.impact =
-            Rc::new(WaveImpact { volumes: volumes.to_vec(), absent_nodes, groups, overlaps, probes });
+        self.impact = impact;
         let max_backlog = Some(self.args.max_backlog);
-        self.push_phase(None, false, PhasePlan { volumes: plans, max_backlog, ..PhasePlan::default() })
-            .await?;
+        self.push_phase(None, false, PhasePlan { volumes, max_backlog, ..PhasePlan::default() }).await
+    }
+
+    /// Groups the volumes for the absence of `nodes`, moves the probes, and runs the warm-up.
+    pub async fn run_warm_up(&mut self, volumes: &[Volume], nodes: &[String]) -> Result<()> {
+        let impact = self.build_impact(volumes, nodes);
+        self.set_impact(impact.into()).await?;
         sleep(self.args.warm_up).await;
         Ok(())
     }
@@ -148,7 +163,7 @@ impl<'a> Run<'a> {
         self.push_phase(None, false, PhasePlan::default()).await
     }
 
-    async fn push_phase(
+    pub async fn push_phase(
         &mut self,
         name: Option<&'static str>,
         is_control: bool,
@@ -186,7 +201,10 @@ impl<'a> Run<'a> {
         if !health.satisfied {
             log_progress(format_args!("{} volumes are still degraded", health.remaining_count));
         }
-        if self.args.no_control || self.args.fault.fault.is_some() {
+        if self.args.no_control
+            || self.args.fault.fault.is_some()
+            || self.args.scenario == Scenario::StallsMidWave
+        {
             return Ok(());
         }
         let phases = self.phases.iter().filter(|phase| phase.wave_index == self.waves.len());

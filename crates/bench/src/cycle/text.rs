@@ -2,7 +2,9 @@
 
 use bytesize::ByteSize;
 
+use super::long_pauses::Culprit;
 use super::report::{Cell, ControllerQuantiles, Measurement, Report, Setup, WaveReport};
+use super::stalls::format_stall_table;
 use super::time_table::format_time_table;
 use crate::check_history::format_summary;
 use crate::format_table;
@@ -181,11 +183,20 @@ impl Report {
         facts.extend(
             longest_pauses.iter().take(LONG_PAUSE_COUNT).map(|pause| ("Long pause", pause.to_string())),
         );
-        facts.extend(longest_product_pause.iter().map(|pause| ("Product's worst", pause.to_string())));
+        let is_listed =
+            longest_pauses.iter().take(LONG_PAUSE_COUNT).any(|pause| pause.culprit != Culprit::Machine);
+        facts.extend(
+            longest_product_pause
+                .iter()
+                .filter(|_| !is_listed)
+                .map(|pause| ("Product's worst", pause.to_string())),
+        );
         let slowest_volumes = self.measurements.run.slowest_volumes.iter().take(SLOW_VOLUME_COUNT);
         facts.extend(slowest_volumes.map(|volume| ("Slow volume", volume.to_string())));
         facts.extend(self.faults.iter().map(|fault| ("Fault", fault.to_string())));
         facts.extend(self.rollout.iter().map(|rollout| ("Rollout", rollout.to_string())));
+        facts.extend(self.second_crash.iter().map(|crash| ("Second crash", crash.to_string())));
+        facts.extend(self.copy.iter().map(|copy| ("Copy", copy.to_string())));
         facts.extend(self.placement.iter().map(|placement| ("Placement", placement.to_string())));
         facts.extend(self.daemon_usage.map(|usage| ("Daemons", usage.to_string())));
         if self.churned_volume_count > 0 {
@@ -206,7 +217,7 @@ impl Report {
             "Pause of each volume, in milliseconds\n{}\n\nLatency of the requests, in milliseconds\n{}\n\n{}{facts}",
             self.format_pause_table(),
             format_table(&LATENCY_HEADER, 2, self.list_latency_rows()),
-            format_time_table(&self.steps)
+            format_time_table(&self.steps) + &format_stall_table(&self.stalls)
         )
     }
 }

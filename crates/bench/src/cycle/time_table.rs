@@ -203,7 +203,7 @@ impl StepReport {
     pub fn describe_tail(&self) -> String {
         let last_nodes = self.last_nodes.iter().map(|LastNode { node, cause, evidence }| {
             let cause = match cause {
-                TailCause::NotLate => "not late",
+                TailCause::NotLate => return format!(" Last was {node}, close behind the median."),
                 TailCause::Fault => "after a fault",
                 TailCause::SlowerMachine => "on a slower machine",
                 TailCause::MoreWork => "with more work",

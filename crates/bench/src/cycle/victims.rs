@@ -1,11 +1,12 @@
 //! Chooses the nodes that crash or get a fault.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use voldrain_api::Volume;
 
+use super::args::Scenario;
 use super::run::Run;
 
 /// The value of `--victim` that stands for the leading controller.
@@ -14,26 +15,28 @@ const LEADER_NAME: &str = "leader";
 const WORST_NAME: &str = "worst";
 
 /// Returns the nodes of the full replicas of `volume` that are outside `wave`.
-fn list_present_nodes<'a>(volume: &'a Volume, wave: &HashSet<&str>) -> Vec<&'a String> {
+fn list_present_nodes<'a>(volume: &'a Volume, wave: &[String]) -> Vec<&'a String> {
     let replicas =
-        volume.replicas.iter().filter(|replica| !replica.is_delta && !wave.contains(&*replica.node));
+        volume.replicas.iter().filter(|replica| !replica.is_delta && !wave.contains(&replica.node));
     replicas.map(|replica| &replica.node).collect()
 }
 
-/// Counts the volumes that have full replicas outside `wave`, all of them on `victims`.
+/// Whether `volume` has full replicas outside `wave`, all of them on `victims`.
+pub fn is_dependent(volume: &Volume, wave: &[String], victims: &[String]) -> bool {
+    let nodes = list_present_nodes(volume, wave);
+    !nodes.is_empty() && nodes.iter().all(|node| victims.contains(node))
+}
+
 pub fn count_dependent_volumes(volumes: &[Volume], wave: &[String], victims: &[String]) -> usize {
-    let wave = wave.iter().map(String::as_str).collect();
-    let node_sets = volumes.iter().map(|volume| list_present_nodes(volume, &wave));
-    node_sets.filter(|nodes| !nodes.is_empty() && nodes.iter().all(|node| victims.contains(node))).count()
+    volumes.iter().filter(|volume| is_dependent(volume, wave, victims)).count()
 }
 
 /// Returns the nodes outside `wave`. First come those that are the last replica of the fewest volumes while `wave` is
 /// away, or of the most if `is_worst_first`. Among those, the ones with the most targets come first.
 fn rank_victims(volumes: &[Volume], wave: &[String], is_worst_first: bool) -> Vec<String> {
-    let wave = wave.iter().map(String::as_str).collect();
     let mut counts = BTreeMap::<&String, (isize, usize)>::new();
     for volume in volumes {
-        let nodes = list_present_nodes(volume, &wave);
+        let nodes = list_present_nodes(volume, wave);
         for &node in &nodes {
             let (dependent_count, target_count) = counts.entry(node).or_default();
             *dependent_count += isize::from(nodes.len() == 1);
@@ -63,7 +66,8 @@ impl Run<'_> {
         count: usize,
     ) -> Result<Vec<String>> {
         let mut victims = self.args.victim.clone();
-        let is_worst = victims == [WORST_NAME];
+        let is_worst =
+            victims == [WORST_NAME] || (victims.is_empty() && self.args.scenario == Scenario::SecondCrash);
         if victims.is_empty() || is_worst {
             let mut candidates = rank_victims(volumes, wave, is_worst);
             candidates.retain(|node| !spared_nodes.contains(node) && self.testbed.can_restart_node(node));

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::time::sleep;
-use voldrain_api::{DrainRequest, LabelRequest, Node, NodeState};
+use voldrain_api::{Condition, DrainRequest, LabelRequest, Node, NodeState};
 
 use super::args::Scenario;
 use super::layout::is_storage_node;
@@ -13,6 +13,7 @@ use super::phase::{AWAY_PHASE, NODE_FAILURE_PHASE};
 use super::report::{DrainReport, WaveReport};
 use super::run::Run;
 use super::victims::count_dependent_volumes;
+use crate::monitor::get_unix_time;
 use crate::testbed::{Outage, log_progress};
 
 /// Hosts follow a change after the controller has seen it, so a phase runs on for this long.
@@ -62,11 +63,13 @@ impl Run<'_> {
         let wave_number = self.waves.len() + 1;
         let log_step = |step: &str| log_progress(format_args!("wave {wave_number}: {step}"));
         let volumes = self.list_volumes().await?;
+        let has_crash = is_last && matches!(scenario, Scenario::KillMidWave | Scenario::SecondCrash);
+        let is_second_crash = has_crash && scenario == Scenario::SecondCrash;
         let victims = match self.args.fault.fault {
             Some(fault) => {
                 self.choose_victims(&volumes, nodes, &[], fault.get_default_victim_count()).await?
             }
-            None if scenario == Scenario::KillMidWave && is_last => {
+            None if has_crash || scenario == Scenario::StallsMidWave => {
                 self.choose_victims(&volumes, nodes, &[], 1).await?
             }
             None => Vec::new(),
@@ -74,7 +77,7 @@ impl Run<'_> {
         let is_node = |name: &&String| is_storage_node(&volumes, name);
         let absent_nodes: Vec<String> = nodes.iter().chain(victims.iter().filter(is_node)).cloned().collect();
         self.run_warm_up(&volumes, &absent_nodes).await?;
-        let killed_nodes = (scenario == Scenario::KillMidWave && is_last).then(|| victims.join(", "));
+        let killed_nodes = has_crash.then(|| victims.join(", "));
         let mut report = WaveReport::new(nodes, killed_nodes.clone(), &volumes);
         report.dependent_volume_count = count_dependent_volumes(&volumes, nodes, &victims);
         let initial_counts = self.sample_counts().await?;
@@ -104,8 +107,15 @@ impl Run<'_> {
         self.begin_phase(AWAY_PHASE).await?;
         if let Some(fault) = self.args.fault.fault {
             sleep(self.args.warm_up).await;
-            self.run_fault(fault, victims, nodes).await?;
+            self.run_fault(fault, victims.clone(), nodes).await?;
+        } else if scenario == Scenario::StallsMidWave {
+            sleep(self.args.warm_up).await;
+            self.run_stalls(&victims, nodes).await?;
+            self.begin_phase(AWAY_PHASE).await?;
         } else {
+            if is_second_crash {
+                self.prepare_second_crash(nodes, &victims).await?;
+            }
             sleep(self.args.away / 2).await;
             if let Some(names) = killed_nodes {
                 log_step(&format!("killing {names}"));
@@ -118,15 +128,24 @@ impl Run<'_> {
 
         log_step("restarting and catching up");
         self.begin_phase("catch-up").await?;
+        let lasting_outage = outages.pop_if(|_| is_second_crash);
         futures::future::try_join_all(
             outages.into_iter().map(|active_outage| testbed.end_outage(active_outage, restart)),
         )
         .await?;
         let start_time = Instant::now();
-        self.start_step(Step::CatchUp, &absent_nodes);
+        if let Some(report) = &mut self.second_crash {
+            report.return_unix_time = Some(get_unix_time());
+        }
+        self.start_step(Step::CatchUp, if is_second_crash { nodes } else { &absent_nodes });
         testbed.client.uncordon(&LabelRequest { nodes: nodes.to_vec(), label, reason: None }).await?;
         self.finish_step().await?;
         report.catch_up_s = start_time.elapsed().as_secs_f64();
+        if let Some(active_outage) = lasting_outage {
+            log_step("restarting the victim");
+            testbed.end_outage(active_outage, restart).await?;
+            testbed.wait_until(Condition::NodesInSync { nodes: absent_nodes }).await?;
+        }
         report.counts = self.sample_settled_counts().await?.get_increase_since(initial_counts);
         Ok(report)
     }

@@ -23,7 +23,7 @@ use voldrain_history::{
 };
 use voldrain_types::BLOCK_SIZE;
 
-use super::meter::{PauseMeter, SlowRequest, VolumePhaseResult, convert_to_microseconds};
+use super::meter::{OUTAGE_PAUSE, PauseMeter, SlowRequest, VolumePhaseResult, convert_to_microseconds};
 use super::protocol::{MAX_KEPT_ERRORS, PROBE_INTERVAL, VolumePlan, WorkerResult};
 use super::workload::Access;
 use super::{Pacing, PhasePlan, PhaseResult, Progress, VolumePhasePlan, WorkingSet};
@@ -120,6 +120,9 @@ impl State {
 
     fn record_error(&mut self, index: usize, access: Access, error: &Error) {
         self.result.error_count += 1;
+        if let Some(phase) = self.result.phases.last_mut() {
+            phase.volumes[index].outage_end_unix_us = get_unix_time().as_micros() as u64;
+        }
         if self.result.errors.len() < MAX_KEPT_ERRORS {
             let Access { operation, first_block, .. } = access;
             let name = &self.volumes[index].plan.name;
@@ -188,9 +191,12 @@ impl State {
         let pause_us = convert_to_microseconds(pause).max(1);
         for (phase, start) in self.result.phases.iter_mut().zip(&self.phase_starts).rev() {
             let result = &mut phase.volumes[index];
+            let get_unix_time_us = || (start.unix_time + (now - start.time)).as_micros() as u64;
             if pause_us > result.pause_us {
-                result.pause_us = pause_us;
-                result.pause_end_unix_us = (start.unix_time + (now - start.time)).as_micros() as u64;
+                (result.pause_us, result.pause_end_unix_us) = (pause_us, get_unix_time_us());
+            }
+            if pause >= OUTAGE_PAUSE {
+                result.outage_end_unix_us = get_unix_time_us();
             }
             if start.time <= pause_start {
                 break;

@@ -83,8 +83,10 @@ async fn forward_calls(
     };
     let receive_replies = async {
         while let Some(Ok(Reply::Answer(id, result))) = replies.next().await {
-            // The caller may have timed out.
-            lock_pending().remove(&id).map(|answer| answer.send(result));
+            if let Some(answer) = lock_pending().remove(&id) {
+                // The caller may have timed out.
+                let _ = answer.send(result);
+            }
         }
     };
     tokio::select! { () = send_commands => {}, () = receive_replies => {} }

@@ -14,6 +14,8 @@ use crate::machine_usage::MachineCounters;
 /// Latency is recorded separately for this many groups of volumes.
 pub const GROUP_COUNT: usize = 4;
 
+pub const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
+
 pub const TIMELINE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn convert_to_microseconds(duration: Duration) -> u32 {
@@ -185,6 +187,8 @@ pub struct VolumePhaseResult {
     /// The longest pause of reads or writes. 0 if the volume had no request.
     pub pause_us: u32,
     pub pause_end_unix_us: u64,
+    /// The time of the last I/O error, or the end of the last pause of at least `OUTAGE_PAUSE`. 0 without either.
+    pub outage_end_unix_us: u64,
     /// Distinct blocks written from the last reset until the end of this phase.
     pub distinct_block_count: u32,
 }

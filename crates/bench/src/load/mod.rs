@@ -25,5 +25,5 @@ pub(crate) use protocol::{
     LOCAL_MACHINE_NAME, PROBE_INTERVAL, PhasePlan, Progress, Request, Response, VolumePhasePlan,
 };
 pub(crate) use worker::{WorkerArgs, run_worker};
-pub(crate) use working_set::{WorkingSet, WorkingSetOptions};
+pub(crate) use working_set::{MissedWriteOptions, WorkingSet, WorkingSetOptions};
 pub(crate) use workload::{Mix, Pacing, Pattern, Workload, create_skewed_workloads};

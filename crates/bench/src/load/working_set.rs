@@ -68,6 +68,36 @@ impl WorkingSetOptions {
     }
 }
 
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Scenarios second-crash and copy")]
+pub struct MissedWriteOptions {
+    /// The data that is written while nodes are away, beside the load: to one volume before a second crash, or over all
+    /// volumes before a catch-up [default: 1GiB, or half of their size]
+    #[arg(long, value_name = "SIZE")]
+    missed_size: Option<ByteSize>,
+
+    /// The contiguous pieces of that data. A power of two
+    #[arg(long, value_name = "SIZE", default_value = "4KiB", value_parser = parse_fragment_size)]
+    missed_fragment_size: ByteSize,
+}
+
+impl MissedWriteOptions {
+    /// Returns the blocks to write to each of `volume_count` volumes.
+    pub fn scatter_writes(&self, volume_size: ByteSize, volume_count: usize) -> Result<WorkingSet> {
+        let (fragment_size, volume_count) = (self.missed_fragment_size, volume_count as u64);
+        let default_bytes = volume_size.0.saturating_mul(volume_count).min(ByteSize::gib(2).0) / 2;
+        let size = self.missed_size.unwrap_or(ByteSize(default_bytes));
+        let (fragment_count, slot_count) =
+            ((size.0 / volume_count / fragment_size.0).max(1), volume_size.0 / fragment_size.0);
+        ensure!(
+            fragment_count <= slot_count,
+            "--missed-size {size} in fragments of {fragment_size} does not fit in {volume_count} volumes of {volume_size}"
+        );
+        let fragment_blocks = fragment_size.0 / BLOCK_SIZE as u64;
+        Ok(WorkingSet { fragment_blocks, fragment_count, slots_per_fragment: slot_count / fragment_count })
+    }
+}
+
 /// Equal fragments, each in a pseudo-random slot of its own part of the volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkingSet {

@@ -62,6 +62,8 @@ pub enum Mix {
     Applications,
     /// Random 4 KiB requests, 70% reads
     Small,
+    /// Random 64 KiB requests, 70% reads
+    Large,
 }
 
 /// Returns open-loop workloads whose heavy-tailed rates add up to `total_iops`.
@@ -81,6 +83,7 @@ pub fn create_skewed_workloads(
         pacing: if weight * scale > 0.0 { Pacing::Open { iops: weight * scale } } else { Pacing::Idle },
         pattern: match mix {
             Mix::Small => Pattern::Uniform { read_percent: 70, block_count: 1 },
+            Mix::Large => Pattern::Uniform { read_percent: 70, block_count: 16 },
             Mix::Applications if random.random_bool(QUEUE_FRACTION) => Pattern::Queue,
             Mix::Applications => Pattern::Database,
         },

@@ -17,21 +17,27 @@ pub enum Limit {
         device: (u32, u32),
         iops: u32,
     },
+    /// Allows the block device so few bytes a second that no request completes, or lifts that limit.
+    DiskStall {
+        device: (u32, u32),
+        is_stalled: bool,
+    },
     Cpu {
         core_fraction: f64,
     },
 }
 
-impl Limit {
-    pub fn for_disk_of(path: &Path, iops: u32) -> Result<Self> {
-        let device = fs::metadata(path)?.dev();
-        Ok(Self::Disk { device: (rustix::fs::major(device), rustix::fs::minor(device)), iops })
-    }
+/// Returns the major and minor number of the block device that holds `path`.
+pub fn find_device(path: &Path) -> Result<(u32, u32)> {
+    let device = fs::metadata(path)?.dev();
+    Ok((rustix::fs::major(device), rustix::fs::minor(device)))
+}
 
+impl Limit {
     /// Returns the name of its controller in version 1 and in version 2.
     fn get_controllers(&self) -> [&'static str; 2] {
         match self {
-            Self::Disk { .. } => ["blkio", "io"],
+            Self::Disk { .. } | Self::DiskStall { .. } => ["blkio", "io"],
             Self::Cpu { .. } => ["cpu", "cpu"],
         }
     }
@@ -45,6 +51,15 @@ impl Limit {
             Self::Disk { device: (major, minor), iops } => {
                 let names = ["blkio.throttle.read_iops_device", "blkio.throttle.write_iops_device"];
                 names.map(|name| (name, format!("{major}:{minor} {iops}"))).into()
+            }
+            Self::DiskStall { device: (major, minor), is_stalled } if is_version_2 => {
+                let rate = if is_stalled { "2" } else { "max" };
+                vec![("io.max", format!("{major}:{minor} rbps={rate} wbps={rate}"))]
+            }
+            Self::DiskStall { device: (major, minor), is_stalled } => {
+                let names = ["blkio.throttle.read_bps_device", "blkio.throttle.write_bps_device"];
+                // A rate of 0 removes the limit.
+                names.map(|name| (name, format!("{major}:{minor} {}", u8::from(is_stalled)))).into()
             }
             Self::Cpu { core_fraction } => {
                 let quota_us = (CPU_PERIOD_US as f64 * core_fraction) as u64;
@@ -64,6 +79,7 @@ impl Limit {
 pub struct LimitedCgroup {
     path: PathBuf,
     original_path: PathBuf,
+    is_version_2: bool,
 }
 
 impl LimitedCgroup {
@@ -90,13 +106,16 @@ impl LimitedCgroup {
         }
         let path = parent.join(format!("voldrain-bench-{pid}"));
         fs::create_dir(&path).with_context(|| format!("cannot create {}", path.display()))?;
-        let cgroup = Self { path, original_path };
-        for (name, value) in
-            limit.list_files(is_version_2).into_iter().chain([("cgroup.procs", pid.to_string())])
-        {
-            write_file(&cgroup.path.join(name), &value)?;
-        }
+        let cgroup = Self { path, original_path, is_version_2 };
+        cgroup.set_limit(limit)?;
+        write_file(&cgroup.path.join("cgroup.procs"), &pid.to_string())?;
         Ok(cgroup)
+    }
+
+    /// `limit` must belong to the same controller as the first one.
+    pub fn set_limit(&self, limit: &Limit) -> Result<()> {
+        let mut files = limit.list_files(self.is_version_2).into_iter();
+        files.try_for_each(|(name, value)| write_file(&self.path.join(name), &value))
     }
 }
 

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use voldrain_cluster::{DaemonKind, LocalCluster};
 
-use super::cgroup::{Limit, LimitedCgroup};
+use super::cgroup::{Limit, LimitedCgroup, find_device};
 use super::machines::{HOST_ADDRESS, set_dropped_packets, set_power};
 
 const SLOW_DISK_IOPS: u32 = 200;
@@ -62,6 +62,36 @@ impl Fault {
     }
 }
 
+pub fn find_pid(cluster: &LocalCluster, name: &str) -> Result<u32> {
+    let status = cluster.get_status()?.into_iter().find(|status| status.name == name);
+    status.and_then(|status| status.pid).with_context(|| format!("{name} is not running"))
+}
+
+/// Holds the disk requests of one node of an isolated cluster while it is closed.
+pub struct DiskGate {
+    cgroup: LimitedCgroup,
+    device: (u32, u32),
+}
+
+impl DiskGate {
+    pub fn create(cluster: &LocalCluster, node: &str) -> Result<Self> {
+        let device = find_device(&cluster.get_daemon(node)?.get_data_directory())?;
+        let limit = Limit::DiskStall { device, is_stalled: false };
+        Ok(Self { cgroup: LimitedCgroup::create(find_pid(cluster, node)?, &limit)?, device })
+    }
+
+    pub fn set_closed(&self, is_closed: bool) -> Result<()> {
+        self.cgroup.set_limit(&Limit::DiskStall { device: self.device, is_stalled: is_closed })
+    }
+}
+
+impl Drop for DiskGate {
+    fn drop(&mut self) {
+        // The requests that the cgroup holds would outlast the move of their process.
+        let _ = self.set_closed(false);
+    }
+}
+
 /// A fault in force.
 pub struct ActiveFault<'a> {
     cluster: &'a LocalCluster,
@@ -84,11 +114,12 @@ impl<'a> ActiveFault<'a> {
             daemons.iter().map(|daemon| daemon.get_http_address().ip().to_string()).collect();
         set_dropped_packets(&fault.list_drop_conditions(&format!("{{ {} }}", addresses.join(", "))))?;
         let mut active = Self { cluster, powered_off_names: &[], cgroups: Vec::new() };
-        let statuses = cluster.get_status()?;
         for daemon in daemons {
             let core_count = if daemon.kind == DaemonKind::Node { shard_count } else { 1 };
             let limit = match fault {
-                Fault::SlowDisk => Limit::for_disk_of(&daemon.get_data_directory(), SLOW_DISK_IOPS)?,
+                Fault::SlowDisk => {
+                    Limit::Disk { device: find_device(&daemon.get_data_directory())?, iops: SLOW_DISK_IOPS }
+                }
                 Fault::SlowCpu => Limit::Cpu { core_fraction: SLOW_CPU_FRACTION * f64::from(core_count) },
                 Fault::PowerLoss => {
                     set_power(daemon, false)?;
@@ -96,9 +127,7 @@ impl<'a> ActiveFault<'a> {
                 }
                 _ => continue,
             };
-            let pid = statuses.iter().find(|status| status.name == daemon.name).and_then(|status| status.pid);
-            let pid = pid.with_context(|| format!("{} is not running", daemon.name))?;
-            active.cgroups.push(LimitedCgroup::create(pid, &limit)?);
+            active.cgroups.push(LimitedCgroup::create(find_pid(cluster, &daemon.name)?, &limit)?);
         }
         if fault == Fault::PowerLoss {
             cluster.kill(victims).await?;

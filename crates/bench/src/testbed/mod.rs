@@ -30,7 +30,7 @@ use voldrain_api::{
 use voldrain_cluster::{ClusterSpec, LocalCluster, Settings, StoreKind, merge_settings, parse_setting};
 
 use self::cache::{CacheControl, CacheOptions};
-pub use self::fault::{ActiveFault, Fault};
+pub use self::fault::{ActiveFault, DiskGate, Fault, find_pid};
 pub use self::fault_log::{FaultLog, Injection};
 pub use self::interruption::{INTERRUPTION_MESSAGE, Interruption};
 pub use self::monitors::{FleetRecord, Monitors};
@@ -40,6 +40,7 @@ use crate::load::{WorkerLink, WorkerOptions};
 use crate::machine::{Machine, Medium, inspect_medium};
 use crate::print_message;
 
+const FLEET_START_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_CONCURRENCY: usize = 256;
 
@@ -122,6 +123,21 @@ pub async fn retry_transient_errors<T, F: Future<Output = Result<T>>>(
             result => return result,
         }
     }
+}
+
+/// Waits up to `FLEET_START_TIMEOUT` until the nodes of `workers` are online. The run goes on without the others.
+async fn wait_for_worker_nodes(client: &Client, workers: &[WorkerLink]) -> Result<()> {
+    let deadline = Instant::now() + FLEET_START_TIMEOUT;
+    let mut names = Vec::from_iter(workers.iter().filter_map(|worker| worker.identity.node.as_deref()));
+    while !names.is_empty() && Instant::now() < deadline {
+        let nodes = client.list_nodes(&NodeQuery { online: Some(true), ..NodeQuery::default() }).await?;
+        names.retain(|name| nodes.iter().all(|node| node.name != *name));
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    if !names.is_empty() {
+        log_progress(format_args!("starting without the offline nodes {}", names.join(", ")));
+    }
+    Ok(())
 }
 
 pub struct Testbed {
@@ -210,7 +226,7 @@ pub fn run_on_testbed<T>(
 ) -> Result<T> {
     ensure!(
         config.is_none() || !(options.isolate || options.binary.is_some()),
-        "--isolate, --fault and --binary need a temporary cluster: remove --config"
+        "--isolate, --fault, --stall disk and --binary need a temporary cluster: remove --config"
     );
     if options.isolate {
         machines::enter_private_namespaces()?;
@@ -258,8 +274,12 @@ impl Testbed {
         let config_path = config_path.canonicalize()?;
         let directory = config_path.parent().filter(|directory| LocalCluster::exists(directory));
         let local = directory.map(LocalCluster::open).transpose()?;
-        client.get_cluster().await?;
+        // A fleet with remote workers may have been started a moment ago.
+        let start_timeout =
+            if worker_options.listen.is_some() { FLEET_START_TIMEOUT } else { Duration::ZERO };
+        retry_transient_errors(start_timeout, || async { Ok(client.get_cluster().await?) }).await?;
         let workers = WorkerLink::accept_remote(worker_options).await?;
+        wait_for_worker_nodes(&client, &workers).await?;
         let mut machine = Machine::inspect(local.as_ref().map(LocalCluster::get_directory))?;
         if let Some((cluster, medium)) =
             local.as_ref().zip(machine.medium.as_mut()).filter(|_| options.isolate)
