@@ -45,6 +45,8 @@ No threshold, workload, seed or assertion of a fault test changed, and nothing i
 - **CPU.** Tests without a real clock run at nice 19. The jobs' cores add up to at most the machine's.
 - **Disk.** A rig writes 1.7 GB as it starts, so five rigs are in memory. The one that measures pgbench's gaps stays on the disk, as do all clusters of the Rust tests: tmpfs would replace io_uring with another backend. The build's files are synced before any test starts.
 - **Fixed sleeps.** Those of 11 to 30 s wait out one of the product's own timers, or show that something does not happen. Load cannot make them too short for a correct system, and they now overlap with other tests, so they stay.
+- **Expected failures.** One guest test needed its bug to appear within a sleep of 5 s. It now polls for 60 s.
+- **Open.** `node_restarts_while_the_secret_is_rotated` lost fio to SIGPIPE once, in an overloaded guest, when `cluster stop` stopped its target's node. The node had probably handed over its target, and so skipped the [wait for its hosts](bugs/sigpipe-at-stop.md), while the guest still used that path. That cause is inferred, and the test is unchanged.
 - **Open.** In one overloaded guest, containerd exceeded its own 10 s limit for handling a container's exit several times, and its backoff delayed the deletion of a pod by six minutes. The cause inside the guest is unknown.
 
 **Wrong guess.** CI seemed to run 28 guest tests. Ten more have no kernel in their names, and ran among the other ignored tests. A comparison of the old and new test lists showed that.

@@ -27,7 +27,11 @@ fn linux_6_12_first_secret_on_the_cluster_keeps_the_device_without_the_agent() {
     let mut fixture = Fixture::start(Kernel::Linux6_12, 3, &[describe_volume("volume", "4MiB")]);
     fixture.connect_all("");
     fixture.run(&format!("voldrain host-secret set --host {HOST_NQN} --file $DIR/host.secret --generate"));
-    let path_count = fixture.guest.run("wait_until has_logged 3 'no key'; sleep 5; get_path_count");
+    let path_count = fixture.guest.run(
+        "wait_until has_logged 3 'no key'
+         for _ in $(seq 60); do ! has_path_count 0 || break; sleep 1; done
+         get_path_count",
+    );
     assert_ne!(path_count, "0", "the first secret has deleted the device");
 }
 
