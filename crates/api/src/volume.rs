@@ -131,6 +131,9 @@ pub struct VolumeSpec {
     /// The most bytes read and written a second. 0 removes the limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_bandwidth: Option<Size>,
+    /// Whether writes may be acknowledged without one late replica. Default: false, or the existing volume's value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub demotion: Option<bool>,
     /// Host NQNs to attach. Other attachments are kept, so a second host is `unsafe` unless the volume is shared.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<String>,
@@ -202,6 +205,9 @@ pub struct SetVolumeRequest {
     /// Default: its current value, at most `replicas`. For a volume that had one replica, 2.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_copies: Option<u8>,
+    /// Whether writes may be acknowledged without one late replica.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub demotion: Option<bool>,
     /// `false` is `unsafe` while several hosts are attached.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shared: Option<bool>,

@@ -95,6 +95,8 @@ impl MemoryCluster {
             attachments: vec![Attachment { host: self.host.id, nsid }],
             lifecycle: Lifecycle::Active,
             deferrable_replica: None,
+            allows_demotion: false,
+            lagging_nodes: Vec::new(),
             is_size_withheld: false,
             is_size_withheld_by_standbys: false,
             history_epoch: Default::default(),

@@ -9,23 +9,26 @@ use voldrain_types::{Feature, MIN_FEATURE_LEVEL};
 use crate::state::ClusterState;
 
 impl ClusterState {
-    /// Call it before a record or a message first uses `feature`. Fails while any node, even an offline one, last ran
-    /// a release without it.
-    #[allow(dead_code, reason = "no feature of level 3 is in use yet")]
-    pub fn require_feature(&mut self, feature: Feature) -> Result<(), String> {
+    /// Fails while any node, even an offline one, last ran a release without `feature`.
+    pub fn check_feature(&self, feature: Feature) -> Result<(), String> {
         let level = feature.get_level();
-        if self.record.required_feature_level >= level {
-            return Ok(());
-        }
         let older_nodes = self.iter_nodes().filter(|node| node.record.feature_level < level);
         let names = self.abbreviate_node_names(older_nodes.map(|node| node.record.id));
-        if !names.is_empty() {
-            return Err(format!(
+        match names.is_empty() || self.record.required_feature_level >= level {
+            true => Ok(()),
+            false => Err(format!(
                 "upgrade voldrain on {names} first, because every node needs feature level {level}"
-            ));
+            )),
         }
-        self.record.required_feature_level = level;
-        self.writes.request_confirmation();
+    }
+
+    /// Call it before a record or a message first uses `feature`. It fails as `check_feature` does.
+    pub fn require_feature(&mut self, feature: Feature) -> Result<(), String> {
+        if self.record.required_feature_level < feature.get_level() {
+            self.check_feature(feature)?;
+            self.record.required_feature_level = feature.get_level();
+            self.writes.request_confirmation();
+        }
         Ok(())
     }
 

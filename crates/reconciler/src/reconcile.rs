@@ -255,6 +255,7 @@ impl Reconciler {
             reconcile_target(cluster, id);
             self.moves.reconcile_volume(cluster, id);
             crate::replica_moves::reconcile_volume(cluster, id);
+            crate::demotion::reconcile_volume(cluster, id);
             self.membership.reconcile_volume(cluster, id);
             crate::growth::reconcile_volume(cluster, id);
             // The failover and the membership both set it, so only a change over the whole pass ever settles.

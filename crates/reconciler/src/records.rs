@@ -241,6 +241,8 @@ pub struct StoredVolume {
     pub pending_size_bytes: Option<u64>,
     /// The Unix time of its creation or of the latest comparison of all its replicas. Zero if it is unknown.
     pub verified_at_ms: u64,
+    /// `VolumeRecord::allows_demotion` is set once the witnesses have saved this.
+    pub is_demotion_pending: bool,
     /// What the latest comparison found.
     pub mismatched_block_count: u64,
     /// The membership version in which each stale member became stale.
@@ -282,6 +284,7 @@ impl StoredVolume {
             pending_redundancy: None,
             pending_size_bytes: None,
             verified_at_ms: 0,
+            is_demotion_pending: false,
             mismatched_block_count: 0,
             stale_since: Vec::new(),
             required_since: Vec::new(),
@@ -292,6 +295,10 @@ impl StoredVolume {
             unused_epoch: None,
             detached_hosts: DetachedHosts::default(),
         }
+    }
+
+    pub(crate) fn is_demotion_requested(&self) -> bool {
+        self.record.allows_demotion || self.is_demotion_pending
     }
 
     /// Replaces the record, and updates the history with what changed.

@@ -110,6 +110,8 @@ fn build_record(id: u64) -> VolumeRecord {
         attachments: vec![Attachment { host: HostId(1), nsid: 1 }],
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
+        allows_demotion: false,
+        lagging_nodes: Vec::new(),
         is_size_withheld: false,
         is_size_withheld_by_standbys: false,
         history_epoch: Default::default(),

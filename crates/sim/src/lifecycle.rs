@@ -47,7 +47,10 @@ impl World {
             replica_nodes: Vec::new(),
         };
         if self.get_volume(volume_index).is_none() {
-            let request = api::ApplyRequest { volumes: vec![shape.build_spec(volume_index)], dry_run: false };
+            let request = api::ApplyRequest {
+                volumes: vec![shape.build_spec(volume_index, &self.environment.settings)],
+                dry_run: false,
+            };
             self.submit_command(Command::Apply(request));
             self.environment.monitor.coverage.created_volume_count +=
                 u64::from(self.get_volume(volume_index).is_some());

@@ -41,6 +41,9 @@ struct Arguments {
     /// In place of a restore that is detected, delete the store and rebuild it from the nodes.
     #[arg(long)]
     rebuilds: bool,
+    /// Let every volume allow demotion.
+    #[arg(long)]
+    demotion: bool,
     /// Swap disks and issue recovery commands at random. Odd seeds accept the loss of data.
     #[arg(long, group = "scenario")]
     recovery_commands: bool,
@@ -74,7 +77,11 @@ fn main() -> ExitCode {
     let run_seed = |index| {
         let seed = arguments.first_seed.wrapping_add(index);
         CURRENT_SEED.set(Some(seed));
-        run(Settings { rebuilds_store: arguments.rebuilds, ..Settings::from_seed(seed) })
+        run(Settings {
+            rebuilds_store: arguments.rebuilds,
+            allows_demotion: arguments.demotion,
+            ..Settings::from_seed(seed)
+        })
     };
     let results: Vec<_> = (0..arguments.seed_count).into_par_iter().map(run_seed).collect();
     let mut coverage = Coverage::default();

@@ -27,7 +27,7 @@ pub struct VolumeShape {
 }
 
 impl VolumeShape {
-    pub(crate) fn build_spec(&self, index: usize) -> api::VolumeSpec {
+    pub(crate) fn build_spec(&self, index: usize, settings: &crate::Settings) -> api::VolumeSpec {
         api::VolumeSpec {
             update_scope: Default::default(),
             name: get_volume_name(index),
@@ -36,6 +36,7 @@ impl VolumeShape {
             replica_nodes: get_node_names(&self.replica_nodes),
             target_node: self.replica_nodes.first().copied().map(get_node_name),
             min_copies: self.min_copies,
+            demotion: settings.allows_demotion.then_some(true),
             max_iops: None,
             max_bandwidth: None,
             logical_block_size: Some(self.logical_block_size),
@@ -117,7 +118,11 @@ impl World {
     pub fn create_volumes(&mut self, shapes: &[VolumeShape]) -> Result<(), Failure> {
         self.wait_for_online_nodes()?;
         let request = api::ApplyRequest {
-            volumes: shapes.iter().enumerate().map(|(index, shape)| shape.build_spec(index)).collect(),
+            volumes: shapes
+                .iter()
+                .enumerate()
+                .map(|(index, shape)| shape.build_spec(index, &self.environment.settings))
+                .collect(),
             dry_run: false,
         };
         self.run_command(|world| world.submit_command(Command::Apply(request.clone())))?;

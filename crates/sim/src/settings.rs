@@ -31,6 +31,7 @@ pub struct Settings {
     pub rebuild_after: Duration,
     /// A store that would be restored from a backup is deleted and rebuilt instead.
     pub rebuilds_store: bool,
+    pub allows_demotion: bool,
     pub removed_safeguard: Option<Safeguard>,
     pub removed_rollback_safeguard: Option<RollbackSafeguard>,
 }
@@ -58,6 +59,7 @@ impl Settings {
             min_window_bytes: None,
             window_entry_count: if random.random_bool(0.3) { 4 } else { 512 },
             rebuilds_store: false,
+            allows_demotion: false,
             removed_safeguard: None,
             removed_rollback_safeguard: None,
         }

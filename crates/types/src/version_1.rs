@@ -81,6 +81,8 @@ impl VolumeRecord {
             )),
             rate_limits: Default::default(),
             deferrable_replica: None,
+            allows_demotion: false,
+            lagging_nodes: Vec::new(),
             is_size_withheld: false,
             is_size_withheld_by_standbys: false,
             history_epoch: Default::default(),

@@ -122,6 +122,11 @@ pub struct VolumeRecord {
     pub rate_limits: RateLimits,
     /// The destination of a background replica move for which nothing waits.
     pub deferrable_replica: Option<ReplicaId>,
+    /// The leader may let the target acknowledge writes without one late member.
+    pub allows_demotion: bool,
+    /// The required members that may have lacked an acknowledged write when the epoch, the members, `min_copies` or
+    /// `allows_demotion` last changed. A new target starts with them.
+    pub lagging_nodes: Vec<NodeId>,
     pub lifecycle: Lifecycle,
     /// The epoch in which the current history began, after the latest decision that may have lost acknowledged
     /// writes. It is 0 for the first history.

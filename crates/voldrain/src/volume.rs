@@ -187,6 +187,7 @@ impl From<SpecArguments> for VolumeSpec {
             min_copies: arguments.min_copies,
             logical_block_size: arguments.logical_block_size,
             shared: arguments.shared.then_some(true),
+            demotion: None,
             max_iops: arguments.limits.max_iops,
             max_bandwidth: arguments.limits.max_bandwidth,
             hosts: arguments.hosts,
@@ -233,7 +234,14 @@ impl VolumeCommand {
                 client
                     .set_volume(
                         &name,
-                        &SetVolumeRequest { replicas, min_copies, shared, max_iops, max_bandwidth },
+                        &SetVolumeRequest {
+                            replicas,
+                            min_copies,
+                            shared,
+                            demotion: None,
+                            max_iops,
+                            max_bandwidth,
+                        },
                     )
                     .await?;
                 if replicas.or(min_copies).is_some() {

@@ -49,6 +49,8 @@ fn build_volume(id: u64) -> Record {
         rate_limits: RateLimits::default(),
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
+        allows_demotion: false,
+        lagging_nodes: Vec::new(),
         is_size_withheld: false,
         is_size_withheld_by_standbys: false,
         history_epoch: Epoch(0),

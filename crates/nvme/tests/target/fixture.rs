@@ -78,6 +78,8 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         attachments: vec![Attachment { host, nsid }],
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
+        allows_demotion: false,
+        lagging_nodes: Vec::new(),
         is_size_withheld: false,
         is_size_withheld_by_standbys: false,
         history_epoch: Default::default(),

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, UpdateScope, VolumeSpec, limits};
 use voldrain_types::{
-    Attachment, BLOCK_SIZE, Epoch, Lifecycle, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
+    Attachment, BLOCK_SIZE, Epoch, Feature, Lifecycle, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
     VolumeRecord,
 };
 
@@ -18,6 +18,7 @@ use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};
 use super::{Accepted, PendingReply, Reply};
 use crate::RecordKey;
+use crate::StoredVolume;
 use crate::disks::views::list_disk_statuses;
 use crate::placement::{Location, Placement, Reservations, avoid_next_waves, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
@@ -85,6 +86,15 @@ pub fn apply_volumes(
     let new_hosts =
         claims.attachment_counts.keys().filter(|nqn| !cluster.index.host_names.contains_key(**nqn));
     check_host_count(cluster, new_hosts.count())?;
+    if steps.iter().any(|(spec, _)| spec.demotion == Some(true)) {
+        let result = match request.dry_run {
+            true => cluster.check_feature(Feature::Demotion),
+            false => cluster.require_feature(Feature::Demotion),
+        };
+        result.map_err(|reason| {
+            ApiError::new(ErrorKind::Conflict, format!("cannot allow demotion: {reason}"))
+        })?;
+    }
     // A host's volumes share transactions, so its paths are announced a few times only.
     steps.sort_by_key(|(spec, _)| spec.hosts.first());
 
@@ -114,15 +124,17 @@ fn is_attached(cluster: &ClusterState, id: VolumeId, nqn: &str) -> bool {
     cluster.index.host_names.get(nqn).is_some_and(|&host| cluster.volumes[&id].get_record().is_attached(host))
 }
 
-fn has_settings(record: &VolumeRecord, spec: &VolumeSpec) -> bool {
-    spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
+fn has_settings(stored: &StoredVolume, spec: &VolumeSpec) -> bool {
+    let record = &stored.record;
+    spec.demotion.is_none_or(|demotion| demotion == stored.is_demotion_requested())
+        && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
         && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
 }
 
 fn is_satisfied(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -> bool {
     let record = cluster.volumes[&id].get_record();
     record.size_bytes == spec.size.0
-        && has_settings(record, spec)
+        && has_settings(&cluster.volumes[&id].stored, spec)
         && spec.hosts.iter().all(|nqn| is_attached(cluster, id, nqn))
 }
 
@@ -132,9 +144,8 @@ fn check_update_scope(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -
             ErrorKind::Conflict,
             "it exists with another size, other hosts or other settings",
         )),
-        UpdateScope::SizeAndHosts if !has_settings(cluster.volumes[&id].get_record(), spec) => {
-            let message =
-                "only an admin may change `shared`, `max_iops` or `max_bandwidth` of a volume that exists";
+        UpdateScope::SizeAndHosts if !has_settings(&cluster.volumes[&id].stored, spec) => {
+            let message = "only an admin may change `shared`, `demotion`, `max_iops` or `max_bandwidth` of a volume that exists";
             Err(ApiError::new(ErrorKind::PermissionDenied, message))
         }
         UpdateScope::Nothing | UpdateScope::SizeAndHosts | UpdateScope::Everything => Ok(()),
@@ -355,6 +366,8 @@ fn create_volume(
         attachments: Vec::new(),
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
+        allows_demotion: spec.demotion.unwrap_or(false),
+        lagging_nodes: Vec::new(),
         is_size_withheld: false,
         is_size_withheld_by_standbys: false,
         history_epoch: Default::default(),
@@ -391,6 +404,9 @@ fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &V
         spec.shared.filter(|&shared| shared != cluster.volumes[&id].get_record().is_shared)
     {
         set_shared(cluster, actor, id, is_shared);
+    }
+    if let Some(is_allowed) = spec.demotion {
+        crate::demotion::set_demotion(cluster, actor, id, is_allowed);
     }
     let current_limits = cluster.volumes[&id].get_record().rate_limits;
     let limits = merge_rate_limits(current_limits, spec);

@@ -90,6 +90,7 @@ pub fn set_volume(
         return Err(ApiError::new(ErrorKind::InsufficientCapacity, message));
     }
     let accepted = apply_to_existing(cluster, actor, id, |spec| {
+        spec.demotion = request.demotion;
         (spec.shared, spec.max_iops, spec.max_bandwidth) =
             (request.shared, request.max_iops, request.max_bandwidth);
     })?;

@@ -22,7 +22,8 @@ pub(crate) fn get_quorum_size(witness_count: usize) -> usize {
     if witness_count == 3 { 1 } else { witness_count.div_ceil(2) }
 }
 
-/// Whether `stored` prepares a promotion or a lower `min_copies`, starts a salvage, or takes a name or a namespace identifier.
+/// Whether `stored` prepares a promotion, a lower `min_copies` or demotion, starts a salvage, or takes a name or a namespace
+/// identifier.
 pub(super) fn needs_announcement(stored: &StoredVolume, previous: Option<&Arc<VolumeRecord>>) -> bool {
     let starts_syncing = |member: &Member| {
         member.role == Role::Syncing && previous.is_none_or(|previous| !previous.members.contains(member))
@@ -33,6 +34,7 @@ pub(super) fn needs_announcement(stored: &StoredVolume, previous: Option<&Arc<Vo
     takes_identifier
         || stored.record.members.iter().any(starts_syncing)
         || stored.get_lowest_min_copies() < stored.record.min_copies
+        || stored.is_demotion_pending
         || stored.record.is_salvaging()
             && previous.is_none_or(|previous| previous.epoch != stored.record.epoch)
 }

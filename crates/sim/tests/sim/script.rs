@@ -21,6 +21,7 @@ pub fn seconds(count: u64) -> Duration {
 pub fn create_settings(seed: u64) -> Settings {
     Settings {
         rebuilds_store: false,
+        allows_demotion: false,
         seed,
         node_count: 6,
         failure_domain_count: 6,

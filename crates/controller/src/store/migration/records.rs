@@ -182,6 +182,7 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         pending_redundancy: None,
         pending_size_bytes: None,
         verified_at_ms: 0,
+        is_demotion_pending: false,
         mismatched_block_count: 0,
         record: Arc::new(record.convert(revision)),
         previous_targets: volume.previous_targets,

@@ -13,6 +13,7 @@ define_schema! {
         20 => replica_move: Option<ReplicaMove>,
         21 => pending_redundancy: Option<Redundancy>,
         22 => pending_size_bytes: Option<u64>,
+        200 => is_demotion_pending: bool,
         23 => verified_at_ms: u64,
         24 => mismatched_block_count: u64,
         4 => unfinished_replicas: Vec<u64>,
@@ -61,6 +62,8 @@ define_schema! {
         21 => rate_limits: RateLimits,
         30 => history_epoch: u64,
         40 => deferrable_replica: Option<u64>,
+        200 => allows_demotion: bool,
+        201 => lagging_nodes: Vec<u32>,
         81 => min_position: Position,
         flatten lifecycle {
             15 => is_initialized: bool,

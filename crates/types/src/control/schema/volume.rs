@@ -25,6 +25,8 @@ define_schema! {
         21 => rate_limits: RateLimits,
         30 => history_epoch: u64,
         40 => deferrable_replica: Option<u64>,
+        200 => allows_demotion: bool,
+        201 => lagging_nodes: Vec<u32>,
         81 => min_position: Position,
         flatten lifecycle {
             15 => is_initialized: bool,
