@@ -8,17 +8,20 @@ use mio::net::TcpStream;
 use super::receive_into;
 
 const CIPHERTEXT_BUFFER_BYTES: usize = 128 << 10;
+/// The plaintext of one read exceeds its ciphertext by less than one record.
+pub(super) const MAX_RECORD_BYTES: usize = 16 << 10;
 
-/// Reads once, appends all plaintext to `plaintext`, and returns whether the socket may hold more.
+/// Reads at most `max_bytes` once, appends all plaintext to `plaintext`, and returns whether the socket may hold more.
 pub(super) fn receive(
     stream: &TcpStream,
     connection: &mut rustls::Connection,
     ciphertext: &mut BytesMut,
     plaintext: &mut BytesMut,
+    max_bytes: usize,
 ) -> io::Result<bool> {
     ciphertext.clear();
     ciphertext.reserve(CIPHERTEXT_BUFFER_BYTES);
-    let result = receive_into(stream, ciphertext);
+    let result = receive_into(stream, ciphertext, max_bytes);
     let mut remaining = &ciphertext[..];
     // The first pass runs without new bytes: the handshake may have left plaintext behind.
     loop {
