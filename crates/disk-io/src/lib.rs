@@ -28,8 +28,8 @@ pub use buffer::{ALIGNMENT, Buffer, BufferPool, is_aligned};
 pub use counts::IoCounts;
 pub use directory::{Directory, DirectoryHandle, DirectoryLock, File, FileHandle, OpenMode, Space};
 pub use linux::{
-    Backend, DiskQueue, DurableWriteMethod, RealDirectory, disable_copy_on_write, limit_pool_size,
-    mark_thread_as_io_flusher,
+    Backend, DiskQueue, DurableWriteMethod, LocalSubmitter, RealDirectory, disable_copy_on_write,
+    limit_pool_size, mark_thread_as_io_flusher,
 };
 pub use memory::{Access, AccessKind, Fault, MemoryDisk, MemoryQueue, StagedRequest, Step};
 pub use operation::{Completion, Operation, Output, Priority, Request, WriteData};

@@ -197,6 +197,12 @@ pub trait ShardDriver {
         }
     }
 
+    /// Suffices instead of `run_state_machines` while the replicator has no input, unless it returns true, which means
+    /// that the replicator has now received a request.
+    fn run_nvme_server(&mut self) -> bool {
+        run_nvme_server(self)
+    }
+
     fn drain_replicator_outputs(&mut self) {
         while let Some(mut output) = self.get_core().replicator.poll_output() {
             self.observe_replicator_output(&mut output);

@@ -2,12 +2,14 @@
 
 mod directory;
 mod file;
+mod local_submitter;
 mod queue;
 mod ring;
 mod submitter;
 mod workers;
 
 pub use directory::{RealDirectory, disable_copy_on_write};
+pub use local_submitter::LocalSubmitter;
 pub use queue::{Backend, DiskQueue};
 pub use ring::DurableWriteMethod;
 pub use workers::limit_pool_size;

@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::os::unix::fs::MetadataExt;
 
 use rustix::event::{PollFd, PollFlags};
 use serde::{Deserialize, Serialize};
 
-use super::RealDirectory;
 use super::ring::{DurableWriteMethod, Ring, RingEvent};
 use super::workers::Workers;
+use super::{LocalSubmitter, RealDirectory};
 use crate::error::add_context;
 use crate::{Completion, IoCounts, IoQueue, Request};
 
@@ -55,20 +56,30 @@ impl DiskQueue {
         backend: Backend,
         method: DurableWriteMethod,
     ) -> io::Result<Self> {
+        let path = directory.get_path();
+        let device_number = path.metadata().map_err(add_context("stat", path.display()))?.dev();
         let transfers = match backend {
             Backend::Auto if directory.is_tmpfs() => {
                 Transfers::Inline { requests: Vec::new(), completions: VecDeque::new() }
             }
-            Backend::Auto => match Ring::new(method) {
+            Backend::Auto => match Ring::new(method, device_number) {
                 Ok(ring) => Transfers::Ring(Box::new(ring)),
                 Err(error) => Transfers::Threads { ring_error: Some(error) },
             },
-            Backend::IoUring => {
-                Transfers::Ring(Box::new(Ring::new(method).map_err(add_context("use", "io_uring"))?))
-            }
+            Backend::IoUring => Transfers::Ring(Box::new(
+                Ring::new(method, device_number).map_err(add_context("use", "io_uring"))?,
+            )),
             Backend::Threads => Transfers::Threads { ring_error: None },
         };
         Ok(Self { transfers, workers: Workers::new()?, in_flight_count: 0, counts: IoCounts::default() })
+    }
+
+    /// Like `submit`, but may leave the requests to `LocalSubmitter::submit_batches`, which must follow.
+    pub fn submit_with(&mut self, submitter: &mut LocalSubmitter) {
+        match &mut self.transfers {
+            Transfers::Ring(ring) => ring.submit_with(submitter),
+            Transfers::Threads { .. } | Transfers::Inline { .. } => self.submit(),
+        }
     }
 
     /// Returns `io_uring`, `threads` or `inline`.
@@ -93,10 +104,10 @@ impl DiskQueue {
     /// itself produced it: see `has_ready_completion`.
     pub fn get_wake_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         let ring = match &self.transfers {
-            Transfers::Ring(ring) => Some(ring.get_descriptor()),
+            Transfers::Ring(ring) => Some(ring.get_descriptors()),
             Transfers::Threads { .. } | Transfers::Inline { .. } => None,
         };
-        ring.into_iter().chain([self.workers.get_event()])
+        ring.into_iter().flatten().chain([self.workers.get_event()])
     }
 
     /// Whether `submit` has produced a completion that no descriptor reports.

@@ -18,6 +18,7 @@ use rustix::event::{PollFd, PollFlags};
 use slab::Slab;
 
 use super::file::{MAX_PART_COUNT, RealFile};
+use super::local_submitter::{self, LocalRing, LocalSubmitter, ThreadToken};
 use super::submitter::Submitter;
 use crate::buffer::assert_aligned;
 use crate::error::add_context;
@@ -27,6 +28,8 @@ use crate::{Completion, FileHandle, Operation, Output, Priority, Request};
 const MAX_ACTIVE_COUNT: usize = 256;
 /// A linked flush takes a second entry.
 const ENTRY_COUNT: u32 = 2 * MAX_ACTIVE_COUNT as u32;
+/// The most entries in flight on the local ring, whose completion queue is twice as long.
+const LOCAL_ENTRY_COUNT: u32 = 4 * local_submitter::MAX_REQUEST_COUNT as u32;
 /// Linux transfers less than 2 GiB in one call.
 const MAX_TRANSFER_BYTES: usize = 1 << 30;
 /// Marks the user data of a linked flush. The other bits are the request's index.
@@ -54,6 +57,8 @@ struct ActiveRequest {
     length: usize,
     remaining_entry_count: u8,
     status: Status,
+    /// Set if the request is on the local ring.
+    thread_token: Option<ThreadToken>,
 }
 
 enum Status {
@@ -71,6 +76,8 @@ pub(super) enum RingEvent {
 pub(super) struct Ring {
     ring: Arc<IoUring>,
     submitter: Submitter,
+    local: Option<LocalRing>,
+    entry_buffer: Vec<squeue::Entry>,
     durable_write_method: DurableWriteMethod,
     active: Slab<ActiveRequest>,
     waiting_foreground: VecDeque<Request>,
@@ -81,14 +88,26 @@ fn get_real_file(file: &FileHandle) -> &RealFile {
     (&**file as &dyn Any).downcast_ref().expect("the file belongs to a real directory")
 }
 
+fn create_io_uring(entry_count: u32) -> io::Result<IoUring> {
+    // The flag, of Linux 5.19, saves an interrupt for each completion while the thread runs.
+    IoUring::builder().setup_coop_taskrun().build(entry_count).or_else(|_| IoUring::new(entry_count))
+}
+
+/// Returns the size of a direct transfer. Any other request would only be passed on to a worker of the kernel.
+fn find_local_bytes(request: &Request) -> Option<usize> {
+    match &request.operation {
+        Operation::Read { file, buffer, .. } => get_real_file(file).is_direct.then_some(buffer.len()),
+        Operation::Write { file, data, .. } | Operation::WriteDurably { file, data, .. } => {
+            get_real_file(file).is_direct.then(|| data.iter().map(|part| part.len()).sum())
+        }
+        _ => None,
+    }
+}
+
 impl Ring {
     /// Fails if the kernel lacks io_uring, or a sysctl or seccomp filter forbids any of its calls.
-    pub fn new(durable_write_method: DurableWriteMethod) -> io::Result<Self> {
-        // The flag, of Linux 5.19, saves an interrupt for each completion while the thread runs.
-        let ring: IoUring = IoUring::builder()
-            .setup_coop_taskrun()
-            .build(ENTRY_COUNT)
-            .or_else(|_| IoUring::new(ENTRY_COUNT))?;
+    pub fn new(durable_write_method: DurableWriteMethod, device_number: u64) -> io::Result<Self> {
+        let ring = create_io_uring(ENTRY_COUNT)?;
         let mut probe = Probe::new();
         ring.submitter().register_probe(&mut probe)?;
         let codes = [opcode::Read::CODE, opcode::Write::CODE, opcode::Writev::CODE, opcode::Fsync::CODE];
@@ -105,6 +124,11 @@ impl Ring {
             // SAFETY: this type uses only the completion queue.
             submitter: unsafe { Submitter::start(ring.clone()) }?,
             ring,
+            // Before Linux 5.12, a ring counts against `RLIMIT_MEMLOCK`. The submitter can take every request.
+            local: (LocalSubmitter::is_available() && durable_write_method == DurableWriteMethod::Dsync)
+                .then(|| Some(LocalRing::new(create_io_uring(LOCAL_ENTRY_COUNT).ok()?, device_number)))
+                .flatten(),
+            entry_buffer: Vec::new(),
             durable_write_method,
             active: Slab::new(),
             waiting_foreground: VecDeque::new(),
@@ -126,9 +150,9 @@ impl Ring {
         }
     }
 
-    /// Readable while a completion entry is ready.
-    pub fn get_descriptor(&self) -> BorrowedFd<'_> {
-        self.ring.as_fd()
+    /// Each is readable while it has a completion entry.
+    pub fn get_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        [self.ring.as_fd()].into_iter().chain(self.local.as_ref().map(|local| local.ring.as_fd()))
     }
 
     pub fn push(&mut self, request: Request) {
@@ -138,15 +162,34 @@ impl Ring {
         }
     }
 
+    /// Gives the waiting requests to `submitter` if they suit it, and otherwise starts them. It never blocks.
+    pub fn submit_with(&mut self, submitter: &mut LocalSubmitter) {
+        let request_count = self.waiting_foreground.len() + self.waiting_background.len();
+        let requests = self.waiting_foreground.iter().chain(&self.waiting_background);
+        let is_small = (1..=local_submitter::MAX_REQUEST_COUNT).contains(&request_count)
+            && self.active.len() + request_count <= LOCAL_ENTRY_COUNT as usize
+            && requests
+                .map(find_local_bytes)
+                .sum::<Option<usize>>()
+                .is_some_and(|batch_bytes| batch_bytes <= local_submitter::MAX_BATCH_BYTES);
+        let Some(token) =
+            self.local.as_mut().filter(|_| is_small).and_then(|local| submitter.claim_ring(local))
+        else {
+            return self.submit();
+        };
+        let mut entries = std::mem::take(&mut self.entry_buffer);
+        self.add_waiting_requests(&mut entries, Some(&token));
+        let local = self.local.as_mut().expect("the ring was claimed");
+        local.in_flight_count += request_count;
+        // SAFETY: the ring has just been claimed, and the entries stay valid as in `submit`.
+        unsafe { submitter.add_batch(local, &mut entries) };
+        self.entry_buffer = entries;
+    }
+
     /// Starts waiting requests. It never blocks.
     pub fn submit(&mut self) {
         let mut entries = Vec::new();
-        while self.active.len() < MAX_ACTIVE_COUNT
-            && let Some(request) =
-                self.waiting_foreground.pop_front().or_else(|| self.waiting_background.pop_front())
-        {
-            self.add_entries(request, &mut entries);
-        }
+        self.add_waiting_requests(&mut entries, None);
         if !entries.is_empty() {
             // SAFETY: the buffers and vectors are on the heap, and `self.active` keeps them and the descriptor
             // valid and unused until the last completion entry. `drop` waits for that too.
@@ -154,7 +197,21 @@ impl Ring {
         }
     }
 
-    fn add_entries(&mut self, mut request: Request, batch: &mut Vec<squeue::Entry>) {
+    fn add_waiting_requests(&mut self, batch: &mut Vec<squeue::Entry>, thread_token: Option<&ThreadToken>) {
+        while self.active.len() < MAX_ACTIVE_COUNT
+            && let Some(request) =
+                self.waiting_foreground.pop_front().or_else(|| self.waiting_background.pop_front())
+        {
+            self.add_entries(request, batch, thread_token.cloned());
+        }
+    }
+
+    fn add_entries(
+        &mut self,
+        mut request: Request,
+        batch: &mut Vec<squeue::Entry>,
+        thread_token: Option<ThreadToken>,
+    ) {
         let index = self.active.vacant_key() as u64;
         let get_descriptor = |file| Fd(get_real_file(file).file.as_raw_fd());
         let create_flush = |file| opcode::Fsync::new(get_descriptor(file)).flags(FsyncFlags::DATASYNC);
@@ -206,14 +263,20 @@ impl Ring {
             length,
             remaining_entry_count,
             status: Status::Succeeding,
+            thread_token,
         });
         batch.extend_from_slice(entries);
     }
 
     pub fn poll_event(&mut self) -> Option<RingEvent> {
-        loop {
-            // SAFETY: only this function uses the completion queue, and `self` is borrowed mutably.
-            let entry = unsafe { self.ring.completion_shared() }.next()?;
+        while !self.active.is_empty() {
+            // SAFETY: only this function uses the completion queues, and `self` is borrowed mutably.
+            let take_entry = |ring: &IoUring| unsafe { ring.completion_shared() }.next();
+            let entry = self
+                .local
+                .as_ref()
+                .and_then(|local| take_entry(&local.ring))
+                .or_else(|| take_entry(&self.ring))?;
             let index = (entry.user_data() & !LINKED_FLUSH_BIT) as usize;
             let active = &mut self.active[index];
             let expected_result = if entry.user_data() & LINKED_FLUSH_BIT == 0 { active.length } else { 0 };
@@ -228,9 +291,13 @@ impl Ring {
             }
             active.remaining_entry_count -= 1;
             if active.remaining_entry_count == 0 {
+                if let Some(local) = self.local.as_mut().filter(|_| active.thread_token.is_some()) {
+                    local.in_flight_count -= 1;
+                }
                 return Some(self.active.remove(index).into_event());
             }
         }
+        None
     }
 }
 
@@ -269,7 +336,11 @@ impl Drop for Ring {
         let guard = LeakGuard(self);
         while !guard.0.active.is_empty() {
             // After an error, such as `EINTR`, the loop looks again.
-            _ = rustix::event::poll(&mut [PollFd::new(&guard.0.ring, PollFlags::IN)], None);
+            let descriptors = guard
+                .0
+                .get_descriptors()
+                .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+            _ = rustix::event::poll(&mut Vec::from_iter(descriptors), None);
             while guard.0.poll_event().is_some() {}
         }
     }

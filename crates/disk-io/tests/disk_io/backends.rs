@@ -143,7 +143,8 @@ fn threads_take_over_when_seccomp_denies_any_io_uring_call() {
 
 #[test]
 fn an_edge_triggered_event_loop_is_woken_for_every_completion() {
-    for backend in [Backend::Auto, Backend::Threads] {
+    let mut submitter = LocalSubmitter::default();
+    for (backend, is_local) in [(Backend::Auto, false), (Backend::Auto, true), (Backend::Threads, false)] {
         let path = create_disk_directory();
         let directory = RealDirectory::open(&path).unwrap();
         let file = directory.open_file("file", OpenMode::CreateIfMissing).unwrap();
@@ -159,7 +160,12 @@ fn an_edge_triggered_event_loop_is_woken_for_every_completion() {
             // The read is short, so the ring passes it to a thread.
             let buffer = Buffer::new_zeroed(ALIGNMENT);
             push_operation(&mut queue, 1, Operation::Read { file: file.clone(), offset: 1 << 30, buffer });
-            queue.submit();
+            if is_local {
+                queue.submit_with(&mut submitter);
+                submitter.submit_batches();
+            } else {
+                queue.submit();
+            }
             while queue.get_in_flight_count() > 0 {
                 if !queue.has_ready_completion() {
                     let mut events = [std::mem::MaybeUninit::uninit(); 2];

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Result, anyhow};
 use prometheus_client::metrics::gauge::Gauge;
-use voldrain_disk_io::IoCounts;
+use voldrain_disk_io::{IoCounts, LocalSubmitter};
 use voldrain_engine::Store;
 use voldrain_storage::StoreSet;
 use voldrain_types::{DiskId, DiskKey, Timestamp};
@@ -98,23 +98,22 @@ impl Shard {
             .try_for_each(|disk| disk.driver.register_again(&self.connections.registrar, previous_index))
     }
 
-    pub fn collect_completions(&mut self) {
+    /// Returns whether there were any.
+    pub fn collect_completions(&mut self) -> bool {
+        let (stores, mut has_completions) = (self.core.replicator.get_store_mut(), false);
         for disk in &mut self.disks {
-            let store = disk.get_store(self.core.replicator.get_store_mut());
-            disk.driver.collect_completions(store, self.now);
+            has_completions |= disk.driver.collect_completions(disk.get_store(stores), self.now);
         }
+        has_completions
     }
 
-    pub fn submit_disk_requests(&mut self) {
-        for disk in &mut self.disks {
-            let store = disk.get_store(self.core.replicator.get_store_mut());
-            disk.driver.submit_requests(store);
-        }
-    }
-
-    pub fn get_disk_deadline(&mut self) -> Option<Timestamp> {
+    /// Submits the stores' requests, and returns their next deadline.
+    pub fn run_stores(&mut self, mut submitter: Option<&mut LocalSubmitter>) -> Option<Timestamp> {
         let (stores, now) = (self.core.replicator.get_store_mut(), self.now);
-        self.disks.iter().filter_map(|disk| disk.driver.get_next_deadline(disk.get_store(stores), now)).min()
+        self.disks
+            .iter_mut()
+            .filter_map(|disk| disk.driver.run_store(disk.get_store(stores), now, submitter.as_deref_mut()))
+            .min()
     }
 
     pub fn publish_disks(&mut self) {

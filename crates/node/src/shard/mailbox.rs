@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
+use std::sync::atomic::{AtomicU8, AtomicUsize};
 
 use parking_lot::{Mutex, MutexGuard};
 
 const RUNNING: u8 = 0;
 const NOTIFIED: u8 = 1;
 const BLOCKED: u8 = 2;
+
+const HAS_MESSAGES: u8 = 1;
+const IS_RUN_REQUESTED: u8 = 2;
 
 /// Wakes one thread. Aligned so that threads share no cache line.
 #[repr(align(128))]
@@ -48,25 +51,26 @@ impl ThreadSignal {
 #[repr(align(128))]
 pub(crate) struct Mailbox<Message> {
     messages: Mutex<Vec<Message>>,
-    is_notified: AtomicBool,
+    /// Has `HAS_MESSAGES` and `IS_RUN_REQUESTED`.
+    flags: AtomicU8,
     signals: Arc<[ThreadSignal]>,
     thread_index: AtomicUsize,
 }
 
 impl<Message> Mailbox<Message> {
     pub(super) fn new(signals: Arc<[ThreadSignal]>) -> Self {
-        Self { messages: Mutex::default(), is_notified: true.into(), signals, thread_index: 0.into() }
+        Self { messages: Mutex::default(), flags: IS_RUN_REQUESTED.into(), signals, thread_index: 0.into() }
     }
 
     pub fn send(&self, message: Message) {
         self.lock_messages().push(message);
-        self.notify();
+        self.set_flag(HAS_MESSAGES);
     }
 
     /// Moves all of `batch` to the mailbox.
     pub fn send_batch(&self, batch: &mut Vec<Message>) {
         self.lock_messages().append(batch);
-        self.notify();
+        self.set_flag(HAS_MESSAGES);
     }
 
     /// Adds a message to every mailbox atomically: nothing that one receiver sends in response can
@@ -78,17 +82,21 @@ impl<Message> Mailbox<Message> {
         let mut guards: Vec<_> = mailboxes.clone().map(Self::lock_messages).collect();
         guards.iter_mut().for_each(|messages| messages.push(create()));
         drop(guards);
-        mailboxes.for_each(Self::notify);
+        mailboxes.for_each(|mailbox| mailbox.set_flag(HAS_MESSAGES));
     }
 
-    /// Makes the receiver run at least one more loop iteration.
+    /// Makes the receiver run all its state machines at least once more.
     pub fn notify(&self) {
-        self.is_notified.store(true, SeqCst);
+        self.set_flag(IS_RUN_REQUESTED);
+    }
+
+    fn set_flag(&self, flag: u8) {
+        self.flags.fetch_or(flag, SeqCst);
         self.signals[self.thread_index.load(SeqCst)].notify();
     }
 
     pub fn is_notified(&self) -> bool {
-        self.is_notified.load(SeqCst)
+        self.flags.load(SeqCst) != 0
     }
 
     /// Directs notifications to `thread_index`, including one that has just gone to the previous thread.
@@ -97,12 +105,13 @@ impl<Message> Mailbox<Message> {
         self.notify();
     }
 
-    /// Clears the notification and swaps the messages into the empty `batch`.
-    pub fn receive_batch(&self, batch: &mut Vec<Message>) {
-        if self.is_notified() {
-            self.is_notified.store(false, SeqCst);
+    /// Swaps the messages into the empty `batch`, and returns whether `notify` has been called since the last call.
+    pub fn receive_batch(&self, batch: &mut Vec<Message>) -> bool {
+        let flags = if self.is_notified() { self.flags.swap(0, SeqCst) } else { 0 };
+        if flags & HAS_MESSAGES != 0 {
             std::mem::swap(&mut *self.lock_messages(), batch);
         }
+        flags & IS_RUN_REQUESTED != 0
     }
 
     fn lock_messages(&self) -> MutexGuard<'_, Vec<Message>> {

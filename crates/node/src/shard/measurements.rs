@@ -92,7 +92,14 @@ impl Shard {
         report.activity = Some(activities.filter(|activity| !activity.is_idle()).collect());
     }
 
-    /// Passes this iteration's changes to the control thread and to the metrics.
+    /// Publishes what only an iteration that runs the replicator and the stores can change.
+    pub fn publish_replicator_changes(&mut self) {
+        let metrics = self.shards.get_metrics();
+        self.counters.publish_replicator_statistics(metrics, self.core.replicator.get_statistics());
+        self.publish_disks();
+    }
+
+    /// Passes this iteration's other changes to the control thread and to the metrics.
     pub fn publish_changes(&mut self) {
         self.wait_recorder.check_for_pause(self.now, self.activity_meter.get_next_deadline().is_some());
         let is_sample_due =
@@ -101,14 +108,12 @@ impl Shard {
             self.publish_activity();
         }
         let metrics = self.shards.get_metrics();
-        self.counters.publish_replicator_statistics(metrics, self.core.replicator.get_statistics());
         self.counters.publish_connection_count(metrics, self.connections.get_count());
         // The activity meter's timer publishes the last requests before the shard goes idle.
         if is_sample_due || self.counters.are_requests_due(self.now) {
             let buffered_bytes = self.core.nvme.as_ref().map_or(0, nvme::NvmeServer::get_buffered_bytes);
             self.counters.publish_requests(metrics, self.now, buffered_bytes);
         }
-        self.publish_disks();
         if let Some(report) = self.core.reporter.take_report() {
             self.send_event(ShardEvent::Report(Box::new(report)));
         }

@@ -13,18 +13,19 @@ mod mailbox;
 mod measurements;
 mod registration;
 mod socket_waits;
+mod standby;
 mod store_driver;
 mod threads;
 mod time_slice;
 mod wait_recorder;
 mod worker;
 
-use std::sync::Arc;
-use std::thread::JoinHandle;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::sync::mpsc::UnboundedSender;
+use voldrain_disk_io::LocalSubmitter;
 use voldrain_node_core::{RoutedMessage, ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
 use voldrain_replication::{LinkKey, ReplicationConfig};
@@ -32,6 +33,7 @@ use voldrain_types::{DiskId, NodeId, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
 use self::mailbox::Mailbox;
+use self::standby::Standby;
 use self::threads::ThreadSet;
 use self::worker::Worker;
 use crate::config::NodeConfig;
@@ -146,10 +148,14 @@ impl ShardSet {
     }
 }
 
-/// Tells the control thread when a thread ends, and the other threads if it has failed, also by a panic.
+/// Delivers the result of a worker. Its threads are not joined, because one may be blocked on a hung disk.
+pub(crate) type WorkerExit = mpsc::Receiver<Result<()>>;
+
+/// Tells the control thread when a worker ends, and the other workers if it has failed, also by a panic.
 struct ExitNotifier {
     events: UnboundedSender<ShardEvent>,
     threads: Arc<ThreadSet>,
+    result_sender: mpsc::Sender<Result<()>>,
     has_left_loop: bool,
 }
 
@@ -162,13 +168,13 @@ impl Drop for ExitNotifier {
     }
 }
 
-/// Recovers the stores in parallel, and then starts as many threads as there are shards.
+/// Recovers the stores in parallel, and then starts as many workers as there are shards.
 pub(crate) fn start_shards(
     config: &NodeConfig,
     directory: &DataDirectory,
     run: RunId,
     events: UnboundedSender<ShardEvent>,
-) -> Result<(ShardSet, Vec<JoinHandle<Result<()>>>)> {
+) -> Result<(ShardSet, Vec<WorkerExit>)> {
     let shard_count = directory.get_shard_count();
     let (threads, polls) = ThreadSet::new(shard_count.into())?;
     let paths: Vec<_> = (0..shard_count).map(|index| directory.get_shard_path(index)).collect();
@@ -194,35 +200,62 @@ pub(crate) fn start_shards(
         };
         shards.push(Box::new(Shard::new(config, store, shard_set.clone(), events.clone())?));
     }
-    let (mut handles, busy_poll, time_slice) = (Vec::new(), config.busy_poll, config.time_slice);
+    // The workers' threads inherit the time slice from this temporary one.
+    let start_with_time_slice = || {
+        config.time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
+        start_workers(config, &shard_set, shards, polls, events)
+    };
+    let exits = std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, start_with_time_slice)?;
+        thread.join().ok().context("the thread to start the workers panicked")?
+    })?;
+    Ok((shard_set, exits))
+}
+
+/// The first worker starts with all `shards`.
+fn start_workers(
+    config: &NodeConfig,
+    shard_set: &ShardSet,
+    mut shards: Vec<Box<Shard>>,
+    polls: Vec<mio::Poll>,
+    events: UnboundedSender<ShardEvent>,
+) -> Result<Vec<WorkerExit>> {
+    let mut exits = Vec::new();
     for (index, poll) in polls.into_iter().enumerate() {
-        // The first thread starts with all shards.
-        let mut worker = Worker::new(index, shard_set.clone(), std::mem::take(&mut shards), poll, busy_poll)?;
-        let notifier = ExitNotifier {
-            events: events.clone(),
-            threads: shard_set.get_threads().clone(),
-            has_left_loop: false,
-        };
-        handles.push(std::thread::Builder::new().name(format!("shards-{index}")).spawn(move || {
-            let mut notifier = notifier;
-            time_slice.map(time_slice::set_time_slice).transpose().context("cannot apply time_slice")?;
-            if let Err(error) = voldrain_disk_io::mark_thread_as_io_flusher() {
-                tracing::debug!(%error, "cannot set PR_SET_IO_FLUSHER");
-            }
-            worker.run()?;
-            notifier.has_left_loop = true;
-            worker.close_shards()
-        })?);
+        let (result_sender, exit) = mpsc::channel();
+        let threads = shard_set.get_threads().clone();
+        let notifier = ExitNotifier { events: events.clone(), threads, result_sender, has_left_loop: false };
+        let worker = Worker::new(
+            index,
+            shard_set.clone(),
+            std::mem::take(&mut shards),
+            poll,
+            config.busy_poll,
+            notifier,
+        )?;
+        let standby = Arc::new(Standby::new());
+        for worker in
+            [Some(Box::new(worker))].into_iter().chain(LocalSubmitter::is_available().then_some(None))
+        {
+            let standby = standby.clone();
+            std::thread::Builder::new().name(format!("shards-{index}")).spawn(move || {
+                if let Err(error) = voldrain_disk_io::mark_thread_as_io_flusher() {
+                    tracing::debug!(%error, "cannot set PR_SET_IO_FLUSHER");
+                }
+                Worker::run_thread(worker, &standby)
+            })?;
+        }
+        exits.push(exit);
     }
-    Ok((shard_set, handles))
+    Ok(exits)
 }
 
 /// Closes all connections and stores.
-pub(crate) fn stop_shards(shards: &ShardSet, threads: Vec<JoinHandle<Result<()>>>) -> Result<()> {
+pub(crate) fn stop_shards(shards: &ShardSet, exits: Vec<WorkerExit>) -> Result<()> {
     shards.get_threads().stop_balancing();
     shards.broadcast(|| ShardMessage::Stop);
     let results: Vec<_> =
-        threads.into_iter().map(|thread| thread.join().ok().context("a shard thread panicked")?).collect();
+        exits.into_iter().map(|exit| exit.recv().ok().context("a shard thread panicked")?).collect();
     results.into_iter().collect()
 }
 

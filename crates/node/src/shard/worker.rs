@@ -1,27 +1,30 @@
 //! One thread, which runs any number of shards. It waits for their sockets, messages, timers and disk completions in
-//! one system call, and blocks nowhere else.
+//! one system call. The only other call that may block is the submission of disk I/O, during which a standby
+//! thread can take its place.
 //!
 //! A shard that moves leaves its sockets registered with its previous thread, so that the move takes constant time.
 //! That thread forwards the next event of each socket, upon which the shard registers the socket anew.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
 use mio::unix::SourceFd;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
+use voldrain_disk_io::LocalSubmitter;
 use voldrain_types::Timestamp;
 
 use super::balancer::LoadReport;
 use super::cpu_probe::get_thread_cpu_time;
 use super::event_loop::Shard;
 use super::registration::decode_token;
+use super::standby::Standby;
 use super::threads::ThreadSet;
-use super::{ShardMessage, ShardSet};
+use super::{ExitNotifier, ShardMessage, ShardSet};
 use crate::socket::ReceiveBuffer;
 
 const MAX_EVENT_COUNT: usize = 256;
@@ -30,6 +33,11 @@ const TIMER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
 const MAX_PASS_COUNT: usize = 3;
 /// The least time between two reports to the balancer.
 const LOAD_WINDOW: Duration = Duration::from_millis(10);
+/// After a submission that took this long, the disks' own threads submit for `SUBMISSION_PAUSE_FACTOR` times as long.
+/// A device whose queue is often full therefore delays the shards for a small part of the time.
+const SLOW_SUBMISSION_DURATION: Duration = Duration::from_millis(1);
+const SUBMISSION_PAUSE_FACTOR: u32 = 200;
+const MAX_SUBMISSION_PAUSE: Duration = Duration::from_secs(2);
 
 pub(super) struct Worker {
     index: usize,
@@ -47,6 +55,10 @@ pub(super) struct Worker {
     window_cpu_time: Duration,
     /// The sum of the squared durations of the rounds since `window_start`, in seconds.
     squared_round_sum: f64,
+    /// When the thread may submit disk I/O itself again.
+    submission_resumes_at: Timestamp,
+    /// Last, so that it is dropped after the shards.
+    notifier: ExitNotifier,
 }
 
 impl Worker {
@@ -56,6 +68,7 @@ impl Worker {
         shards: Vec<Box<Shard>>,
         poll: mio::Poll,
         busy_poll: Duration,
+        notifier: ExitNotifier,
     ) -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER_TOKEN, mio::Interest::READABLE)?;
@@ -72,34 +85,96 @@ impl Worker {
             receive_buffer: ReceiveBuffer::default(),
             window_cpu_time: Duration::ZERO,
             squared_round_sum: 0.0,
+            submission_resumes_at: Timestamp::ZERO,
+            notifier,
         })
     }
 
-    /// Runs until the shard with the thread's index has stopped, or another thread has failed.
-    pub fn run(&mut self) -> io::Result<()> {
-        let mut events = mio::Events::with_capacity(MAX_EVENT_COUNT);
-        while !self.is_finished() {
-            self.wait_for_events(&mut events)?;
-            let polled_at = self.shard_set.get_time();
-            self.threads.set_busy_since(self.index, polled_at);
-            self.threads.signals[self.index].take_notification();
-            if self.threads.is_exchange_due(self.index) {
-                self.exchange_shards(polled_at)?;
+    /// The body of both of a worker's threads. The one without `worker` starts as the standby.
+    pub fn run_thread(mut worker: Option<Box<Self>>, standby: &Standby<Box<Self>>) {
+        let mut submitter = LocalSubmitter::default();
+        while let Some(current) = worker.take().or_else(|| standby.wait_for_takeover().map(Self::take_over)) {
+            if let Some((mut current, result)) = current.run(standby, &mut submitter) {
+                standby.close();
+                current.notifier.has_left_loop = result.is_ok();
+                let mut shards = std::mem::take(&mut current.shards).into_iter();
+                let result =
+                    result.map_err(Into::into).and_then(move |()| shards.try_for_each(|shard| shard.close()));
+                _ = current.notifier.result_sender.send(result);
             }
-            events.iter().for_each(|event| self.dispatch_event(event));
-            let now = self.run_shards(polled_at)?;
-            self.squared_round_sum += (now - polled_at).as_secs_f64().powi(2);
-            if now >= self.window_start + LOAD_WINDOW {
-                self.finish_load_window(now);
-            }
-            self.set_timer(now)?;
-            self.threads.set_busy_since(self.index, Timestamp::ZERO);
         }
-        Ok(())
     }
 
-    pub fn close_shards(self) -> Result<()> {
-        self.shards.into_iter().try_for_each(|shard| shard.close())
+    fn take_over(mut self: Box<Self>) -> Box<Self> {
+        tracing::debug!(
+            thread_index = self.index,
+            "a submission of disk I/O blocks, so the standby runs the shards"
+        );
+        self.submission_resumes_at = self.shard_set.get_time() + MAX_SUBMISSION_PAUSE;
+        self.window_cpu_time = get_thread_cpu_time();
+        self
+    }
+
+    /// Runs until the shard with the worker's index has stopped, or a worker has failed. Returns `None` if the standby
+    /// has taken over.
+    fn run(
+        mut self: Box<Self>,
+        standby: &Standby<Box<Self>>,
+        submitter: &mut LocalSubmitter,
+    ) -> Option<(Box<Self>, io::Result<()>)> {
+        let (mut events, mut has_standby) = (mio::Events::with_capacity(MAX_EVENT_COUNT), false);
+        while !self.is_finished() {
+            has_standby = has_standby || standby.is_present();
+            let mut round = match self.run_round(&mut events, has_standby.then_some(submitter)) {
+                Ok(round) => round,
+                Err(error) => {
+                    submitter.submit_batches();
+                    return Some((self, Err(error)));
+                }
+            };
+            if submitter.has_batches() {
+                self = standby.lend_during(self, || submitter.submit_batches())?;
+                round.end = self.record_submission(round.end);
+            }
+            self.squared_round_sum += (round.end - round.start).as_secs_f64().powi(2);
+            if round.end >= self.window_start + LOAD_WINDOW {
+                self.finish_load_window(round.end);
+            }
+        }
+        Some((self, Ok(())))
+    }
+
+    /// Waits for events, and returns the period in which it handled them.
+    fn run_round(
+        &mut self,
+        events: &mut mio::Events,
+        submitter: Option<&mut LocalSubmitter>,
+    ) -> io::Result<Range<Timestamp>> {
+        self.wait_for_events(events)?;
+        let polled_at = self.shard_set.get_time();
+        self.threads.set_busy_since(self.index, polled_at);
+        self.threads.signals[self.index].take_notification();
+        if self.threads.is_exchange_due(self.index) {
+            self.exchange_shards(polled_at)?;
+        }
+        events.iter().for_each(|event| self.dispatch_event(event));
+        let now =
+            self.run_shards(polled_at, submitter.filter(|_| polled_at >= self.submission_resumes_at))?;
+        self.set_timer(now)?;
+        self.threads.set_busy_since(self.index, Timestamp::ZERO);
+        Ok(polled_at..now)
+    }
+
+    /// Accounts for the submission that began at `start`, and returns the time.
+    fn record_submission(&mut self, start: Timestamp) -> Timestamp {
+        let now = self.shard_set.get_time();
+        let duration = now - start;
+        if duration >= SLOW_SUBMISSION_DURATION {
+            self.submission_resumes_at = now + MAX_SUBMISSION_PAUSE.min(duration * SUBMISSION_PAUSE_FACTOR);
+        }
+        let share = duration / self.shards.len() as u32;
+        self.shards.iter_mut().for_each(|shard| shard.busy_time += share);
+        now
     }
 
     fn is_finished(&self) -> bool {
@@ -152,14 +227,18 @@ impl Worker {
     }
 
     /// Runs each shard that has work, and returns the time afterwards.
-    fn run_shards(&mut self, polled_at: Timestamp) -> io::Result<Timestamp> {
+    fn run_shards(
+        &mut self,
+        polled_at: Timestamp,
+        mut submitter: Option<&mut LocalSubmitter>,
+    ) -> io::Result<Timestamp> {
         let mut now = polled_at;
         for pass_index in 0..MAX_PASS_COUNT {
             for shard in &mut self.shards {
                 // A shard that is due again at once has more input of its own, which must not delay the next poll.
                 let is_due = pass_index == 0 && shard.deadline <= now;
                 if is_due || self.shard_set.get_shard(shard.core.index).is_notified() {
-                    shard.run_iteration(polled_at, &mut self.receive_buffer)?;
+                    shard.run_iteration(polled_at, &mut self.receive_buffer, submitter.as_deref_mut())?;
                     let start = std::mem::replace(&mut now, self.shard_set.get_time());
                     shard.busy_time += now - start;
                 }
@@ -181,7 +260,7 @@ impl Worker {
         if busy_time.is_zero() {
             return;
         }
-        let cpu_ratio = (self.window_cpu_time - previous_cpu_time).div_duration_f64(busy_time);
+        let cpu_ratio = self.window_cpu_time.saturating_sub(previous_cpu_time).div_duration_f64(busy_time);
         // A further thread does not help against time in which this one was preempted.
         let busy_times = self
             .shards

@@ -26,8 +26,13 @@ struct LoopDisk {
 
 impl LoopDisk {
     fn new(workspace: &Workspace, file_system: &str) -> Self {
+        Self::new_at(workspace, file_system, ["image", "mount"])
+    }
+
+    /// `names` are those of the image and of the mount point.
+    fn new_at(workspace: &Workspace, file_system: &str, names: [&str; 2]) -> Self {
         let [image, mount_point] =
-            ["image", "mount"].map(|name| get_disk_path(workspace, "node-0", name).display().to_string());
+            names.map(|name| get_disk_path(workspace, "node-0", name).display().to_string());
         let device = run_script(&format!(
             "rm -f {image}; truncate -s 1G {image}; mkfs.{file_system} -q {image} >&2; losetup --find --show {image}"
         ));
@@ -50,6 +55,22 @@ impl Drop for LoopDisk {
         let Self { device, mount_point, .. } = self;
         let script = format!("fsfreeze -u {mount_point}; umount -l {mount_point}; losetup -d {device}");
         _ = Command::new("sh").args(["-c", &script]).output();
+    }
+}
+
+/// Keeps a file system frozen until it is dropped.
+struct FreezeGuard<'a>(&'a str);
+
+impl<'a> FreezeGuard<'a> {
+    fn new(mount_point: &'a str) -> Self {
+        run_script(&format!("fsfreeze -f {mount_point}"));
+        Self(mount_point)
+    }
+}
+
+impl Drop for FreezeGuard<'_> {
+    fn drop(&mut self) {
+        _ = Command::new("fsfreeze").args(["-u", self.0]).output();
     }
 }
 
@@ -286,6 +307,44 @@ async fn privileged_disk_that_freezes_and_fails_is_replaced_online_and_costs_no_
     let _successor = LoopDisk::new(&fixture.workspace, "ext4");
     fixture.run_disk_command("replace disk", "node-0", DISK).await.expect_exit_code(0);
     fixture.workspace.run_ok("wait").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn privileged_hung_device_whose_queue_another_program_has_filled_blocks_no_other_disk() {
+    let workspace = Workspace::with_cluster(&format!("{OPTIONS} --nodes 1")).await;
+    // `DISK` is on a loop device whose image is on `backing`, so it hangs at its first write after a freeze.
+    let backing = LoopDisk::new_at(&workspace, "ext4", ["backing-image", "backing"]);
+    let disk = LoopDisk::new_at(&workspace, "ext4", ["backing/image", "mount"]);
+    add_disks(&workspace, &["node-0"], &[DISK]).await;
+    let hung_host = create_volume(&workspace, "hung", 4).await;
+    write_bytes(&hung_host, 0, 4096, 1).await;
+    add_disks(&workspace, &["node-0"], &[DISK, "b"]).await;
+    let other_host = create_volume(&workspace, "other", 4).await;
+
+    let LoopDisk { device, mount_point, .. } = &disk;
+    run_script(&format!("dd if=/dev/zero of={mount_point}/other bs=4k count=1 conv=fsync"));
+    let freeze = FreezeGuard::new(&backing.mount_point);
+    run_script(&format!(
+        "wait_for_requests() {{
+             until [ $(awk '{{ print $1 + $2 }}' /sys/block/$(basename {device})/inflight) -ge $1 ]; do sleep 0.1; done
+         }}
+         exec > /dev/null 2>&1
+         dd if=/dev/zero of={mount_point}/other bs=4k count=1 oflag=direct conv=notrunc &
+         wait_for_requests 1
+         for index in $(seq 300); do dd if={device} bs=4k count=1 skip=$((index * 2)) iflag=direct & done
+         wait_for_requests 128"
+    ));
+    let use_other_disk = async {
+        for byte in 0..100 {
+            write_bytes(&other_host, 0, 4096, byte).await;
+        }
+        wait_for_disk(&workspace, "node-0", DISK, "hung").await;
+        write_bytes(&other_host, 0, MIB, 2).await;
+        check_bytes(&other_host, 1, 2).await;
+        drop(freeze);
+    };
+    tokio::join!(write_bytes(&hung_host, 0, 4096, 2), use_other_disk);
 }
 
 /// Waits until `other` serves from `node`, whose save of the new epoch precedes that.
