@@ -14,6 +14,8 @@ use rustls::pki_types::ServerName;
 
 use crate::{Identity, IdentityError, TlsFiles};
 
+/// rcgen's default is P-384, whose handshakes take several times the CPU time.
+const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 /// Certificates are backdated by this much, so that a machine with a slow clock accepts them.
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(3600);
 /// Holds a CA's certificate while its key is being written.
@@ -62,7 +64,7 @@ impl CertificateAuthority {
     pub const KEY_FILE_NAME: &str = "ca.key";
 
     pub fn generate(validity: Duration) -> Result<Self, AuthorityError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         // Two CAs share a bundle during a rotation, and some verifiers tell them apart by name only.
         let key_suffix: String =
             key.public_key_raw().iter().rev().take(4).map(|byte| format!("{byte:02x}")).collect();
@@ -126,7 +128,7 @@ impl CertificateAuthority {
         if matches!(identity, Identity::Controller | Identity::Node(_)) {
             parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         Ok(IssuedCertificate {
             ca_pem: self.certificate_pem.clone(),
             certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),

@@ -9,8 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::either::Either;
 use uuid::Uuid;
 use voldrain_replication::{LinkKey, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
@@ -32,6 +33,11 @@ const PREAMBLE: Preamble = Preamble {
 };
 /// How long a link waits for this node's first snapshot, or for the update that introduces its source.
 const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_HANDSHAKE_INTERVAL: Duration = Duration::from_millis(500);
+/// tokio rounds a deadline up to a millisecond, and so does `epoll_wait`.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
+const LATENESS_FACTOR: u32 = 8;
 const MALFORMED_MESSAGE: &str = "malformed link handshake";
 
 #[derive(Clone, Debug)]
@@ -68,7 +74,23 @@ mod schema {
     }
 }
 
-pub(super) async fn connect_link(node: Rc<Node>, request: ConnectRequest) {
+/// Starts the outbound connections in the order of their requests.
+///
+/// TLS handshakes run on the thread that sends heartbeats, and at both ends. So each start is followed by a delay
+/// that grows with the lateness of this thread's timers. A peer that does not answer delays no other link.
+pub(super) async fn connect_links(node: Rc<Node>, mut requests: mpsc::UnboundedReceiver<ConnectRequest>) {
+    while let Some(request) = requests.recv().await {
+        spawn_local(connect_link(node.clone(), request));
+        if node.credentials.is_some() {
+            let deadline = Instant::now() + MIN_HANDSHAKE_INTERVAL;
+            sleep_until(deadline).await;
+            let lateness = deadline.elapsed().saturating_sub(TIMER_RESOLUTION);
+            sleep_until(deadline + (lateness * LATENESS_FACTOR).min(MAX_HANDSHAKE_INTERVAL)).await;
+        }
+    }
+}
+
+async fn connect_link(node: Rc<Node>, request: ConnectRequest) {
     let ConnectRequest { shard_index, key, attempt_number } = request;
     let result = timeout(HANDSHAKE_TIMEOUT, open_link(&node, key)).await;
     let result = result.unwrap_or_else(|elapsed| Err(std::io::Error::from(elapsed).into()));

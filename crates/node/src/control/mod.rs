@@ -281,11 +281,11 @@ async fn handle_shard_events(
     node: &Rc<Node>,
     mut events: mpsc::UnboundedReceiver<ShardEvent>,
 ) -> Result<Exit> {
+    let (connect_requests, receiver) = mpsc::unbounded_channel();
+    spawn_local(links::connect_links(node.clone(), receiver));
     while let Some(event) = events.recv().await {
         match event {
-            ShardEvent::Connect(request) => {
-                spawn_local(links::connect_link(node.clone(), request));
-            }
+            ShardEvent::Connect(request) => _ = connect_requests.send(request),
             ShardEvent::CloseHostConnection(stream) => {
                 spawn_local(lingering_close::close_connection(stream));
             }
