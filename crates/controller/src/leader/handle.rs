@@ -53,10 +53,12 @@ pub enum NodeEvent {
 }
 
 pub(super) type ReplySender = oneshot::Sender<Result<Reply, ApiError>>;
+/// Gets the state, or the reason why the request is refused.
+type Reader = Box<dyn FnOnce(Result<&LeaderState, ApiError>) + Send>;
 
 pub(super) enum Request {
     Measurements(voldrain_reconciler::FleetMeasurements),
-    Read(Box<dyn FnOnce(&LeaderState) + Send>),
+    Read(Reader),
     Command { actor: String, command: Command, reply_sender: ReplySender },
 }
 
@@ -108,7 +110,8 @@ impl LeaderHandle {
         read: impl FnOnce(&LeaderState) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let (sender, receiver) = oneshot::channel();
-        self.send_request(Request::Read(Box::new(|state| _ = sender.send(read(state)))), receiver).await
+        self.send_request(Request::Read(Box::new(|state| _ = sender.send(state.and_then(read)))), receiver)
+            .await
     }
 
     /// Gives the reconciler the fleet's current activity, which it otherwise gets only periodically.

@@ -51,6 +51,8 @@ const NODE_EVENT_QUEUE_LENGTH: usize = 4096;
 /// Bounds the snapshots that are in memory when all nodes join at once.
 const MAX_JOINING_NODE_COUNT: usize = 128;
 const REQUEST_QUEUE_LENGTH: usize = 1024;
+/// The queued requests are refused if no pass has handled any for this long. It exceeds the longest warm-up.
+const REQUEST_QUEUE_TIMEOUT: Duration = Duration::from_secs(12);
 const NODE_EVENT_TIME_PER_PASS: Duration = Duration::from_millis(10);
 const CREDENTIALS_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIME_PER_PASS: Duration = Duration::from_millis(1);
@@ -209,6 +211,7 @@ impl Leader {
     pub async fn run(mut self, mut stop: oneshot::Receiver<()>) -> Result<(), StoreError> {
         let mut warm_up = Some(WarmUp::new());
         let (mut request, mut is_measured) = (None, false);
+        let mut requests_handled_at = Instant::now();
         let mut recording = JoinSet::from_iter([self.reports.clone().record_measurements()]);
         loop {
             let deadline = self.start_time + self.state.reconciler.get_next_deadline();
@@ -246,6 +249,10 @@ impl Leader {
             // Requests wait until every volume reflects the known failures.
             if warm_up.is_none() && !self.state.reconciler.has_unfinished_work() {
                 self.handle_requests(request.take());
+                requests_handled_at = pass_start_time;
+            } else if requests_handled_at.elapsed() >= REQUEST_QUEUE_TIMEOUT {
+                self.refuse_requests(request.take());
+                requests_handled_at = pass_start_time;
             }
             self.state.pass_times.record(pass_start_time.elapsed());
         }
@@ -289,7 +296,7 @@ impl Leader {
         while let Some(request) = first_request.take().or_else(|| self.requests.try_recv().ok()) {
             match request {
                 Request::Measurements(measurements) => self.state.reconciler.set_measurements(measurements),
-                Request::Read(read) => read(&self.state),
+                Request::Read(read) => read(Ok(&self.state)),
                 Request::Command { command: Command::SetHostSecret(request), reply_sender, .. }
                     if request.secret.is_some() && !self.state.keyring.can_encrypt() =>
                 {
@@ -310,6 +317,22 @@ impl Leader {
         }
         if has_command {
             self.advance_reconciler();
+        }
+    }
+
+    fn refuse_requests(&mut self, mut first_request: Option<Request>) {
+        let build_busy_error = || {
+            let message = format!(
+                "the leader has been busy with failed or joining nodes for {REQUEST_QUEUE_TIMEOUT:?}, and has not started the request"
+            );
+            ApiError::new(ErrorKind::Unavailable, message)
+        };
+        while let Some(request) = first_request.take().or_else(|| self.requests.try_recv().ok()) {
+            match request {
+                Request::Measurements(measurements) => self.state.reconciler.set_measurements(measurements),
+                Request::Read(read) => read(Err(build_busy_error())),
+                Request::Command { reply_sender, .. } => _ = reply_sender.send(Err(build_busy_error())),
+            }
         }
     }
 
