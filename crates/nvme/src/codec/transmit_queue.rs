@@ -14,6 +14,7 @@ const HEADER_BUFFER_BYTES: usize = 2048;
 /// The header length of a response and of a data PDU.
 const DEFERRED_HEADER_BYTES: usize = 24;
 const MAX_IO_SLICE_COUNT: usize = 128;
+const MAX_ENCODED_BYTES: usize = 1 << 20;
 
 /// Encodes PDUs for one connection. The unsent bytes are available through [`Buf`], including
 /// `chunks_vectored`, or through [`TransmitQueue::write_to`]. The owner bounds the queue.
@@ -28,6 +29,10 @@ pub struct TransmitQueue {
     /// PDUs that later ones may overtake. Empty whenever no encoded byte is unsent.
     deferred_pdus: VecDeque<Pdu>,
     deferred_bytes: usize,
+    /// How many of them were there at the last `withdraw_old_reads`.
+    old_pdu_count: usize,
+    /// That call found a read that had been deferred since the one before it.
+    has_overdue_read: bool,
     /// The submission queue head in the last response that was queued.
     queue_head: u16,
 }
@@ -97,6 +102,26 @@ impl TransmitQueue {
         self.encode_deferred();
     }
 
+    /// Whether the data of even a small read must be deferred, so that it can be withdrawn and overtakes no old one.
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.chunk_bytes + self.tail.len() > MAX_ENCODED_BYTES
+            || (self.has_overdue_read && self.old_pdu_count > 0)
+    }
+
+    /// Removes the reads that were deferred at the previous call and have not started, and returns their commands.
+    pub(crate) fn withdraw_old_reads(&mut self) -> Vec<u16> {
+        let find_starting_command = |pdu: &Pdu| match pdu {
+            Pdu::ControllerData { range, .. } if range.offset == 0 => Some(range.command_id),
+            _ => None,
+        };
+        let old_pdus = self.deferred_pdus.range(..self.old_pdu_count);
+        let started_count = old_pdus.take_while(|pdu| find_starting_command(pdu).is_none()).count();
+        let pdus = Vec::from_iter(self.deferred_pdus.drain(started_count..self.old_pdu_count));
+        self.deferred_bytes -= pdus.iter().map(|pdu| self.get_deferred_length(pdu)).sum::<usize>();
+        (self.old_pdu_count, self.has_overdue_read) = (self.deferred_pdus.len(), self.old_pdu_count > 0);
+        pdus.iter().filter_map(find_starting_command).collect()
+    }
+
     fn get_deferred_length(&self, pdu: &Pdu) -> usize {
         let header_end = DEFERRED_HEADER_BYTES + DIGEST_BYTES * usize::from(self.digests.header);
         match pdu {
@@ -117,6 +142,7 @@ impl TransmitQueue {
         let mut is_next_due = self.chunk().is_empty();
         while is_next_due && let Some(mut pdu) = self.deferred_pdus.pop_front() {
             self.deferred_bytes -= self.get_deferred_length(&pdu);
+            self.old_pdu_count = self.old_pdu_count.saturating_sub(1);
             if let Pdu::Response(completion) = &mut pdu {
                 // The head must not move backward behind a response that overtook this one.
                 completion.queue_head = self.queue_head;

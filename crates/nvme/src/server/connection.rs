@@ -1,6 +1,7 @@
 //! One TCP connection, which carries one queue pair.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use slab::Slab;
@@ -103,6 +104,9 @@ pub(super) enum Phase {
 /// The data of a longer read lets other commands' PDUs pass, so that it delays them by one part at most.
 const MAX_UNDEFERRED_READ_BYTES: usize = 64 << 10;
 const MAX_READ_PART_BYTES: usize = 256 << 10;
+/// A read whose data has waited for the network for one to two of these periods is returned to its host. With the
+/// 9.5 s before its data, that leaves a third of Linux's 30 s for what is already on its way.
+const UNSENT_READ_PERIOD: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
     pub key: ConnectionKey,
@@ -131,6 +135,7 @@ pub(super) struct Connection {
     pub transfers: Slab<(usize, Timestamp)>,
     pub last_received_time: Timestamp,
     incomplete_pdu_deadline: Option<Timestamp>,
+    next_withdrawal_at: Timestamp,
     received_command_count: u64,
     outstanding_command_count: u32,
 }
@@ -164,6 +169,7 @@ impl Connection {
             transfers: Slab::new(),
             last_received_time: now,
             incomplete_pdu_deadline: None,
+            next_withdrawal_at: now,
             received_command_count: 0,
             outstanding_command_count: 0,
         };
@@ -227,6 +233,20 @@ impl Connection {
 
     fn build_response(&mut self, command_id: u16, status: Status, result: u64) -> Pdu {
         self.outstanding_command_count -= 1;
+        self.build_completion(command_id, status, result)
+    }
+
+    /// Answers the reads whose data the network has not taken in time with a status that makes the host repeat them.
+    pub fn return_unsent_reads(&mut self, now: Timestamp) {
+        if now >= self.next_withdrawal_at {
+            self.next_withdrawal_at = now + UNSENT_READ_PERIOD;
+            for command_id in self.transmit_queue.withdraw_old_reads() {
+                self.transmit_queue.push(self.build_completion(command_id, Status::INTERNAL_PATH_ERROR, 0));
+            }
+        }
+    }
+
+    fn build_completion(&self, command_id: u16, status: Status, result: u64) -> Pdu {
         let queue_head = match self.is_flow_control_disabled {
             true => u16::MAX,
             false => (self.received_command_count % u64::from(self.queue_size)) as u16,
@@ -239,7 +259,7 @@ impl Connection {
         if self.transmit_queue.is_empty() {
             outputs.push_back(Output::Transmit(self.key));
         }
-        let is_deferred = data.len() > MAX_UNDEFERRED_READ_BYTES;
+        let is_deferred = data.len() > MAX_UNDEFERRED_READ_BYTES || self.transmit_queue.is_backlogged();
         let push_pdu = if is_deferred { TransmitQueue::push_deferred } else { TransmitQueue::push };
         let mut offset = 0;
         while !data.is_empty() {

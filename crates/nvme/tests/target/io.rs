@@ -142,6 +142,37 @@ fn small_read_overtakes_the_rest_of_a_large_one() {
 }
 
 #[test]
+fn reads_whose_data_waits_for_the_network_are_returned_within_11_s() {
+    for (block_count, read_count, expected_sent_count) in [(256, 4, 1), (16, 40, 16)] {
+        let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
+        fixture.is_reading = false;
+        for _ in 0..read_count {
+            fixture.send_read(io, 0, block_count);
+            fixture.answer_request(Ok(Bytes::from(vec![0; block_count as usize * 4096])));
+        }
+        for _ in 0..11 {
+            fixture.send_capsule(admin, Operation::KeepAlive, &[]);
+            fixture.advance_time(Duration::from_secs(1));
+        }
+        fixture.read_socket(io);
+        let (mut data_bytes, mut statuses) = (0, Vec::new());
+        while let Some(pdu) = fixture.receive_pdu(io) {
+            match pdu {
+                Pdu::ControllerData { data, .. } => data_bytes += data.len(),
+                Pdu::Response(completion) => statuses.push(completion.status),
+                other => panic!("unexpected {other:?}"),
+            }
+        }
+        let count_status = |expected| statuses.iter().filter(|status| **status == expected).count();
+        assert_eq!(
+            [Status::SUCCESS, Status::INTERNAL_PATH_ERROR].map(count_status),
+            [expected_sent_count, read_count - expected_sent_count]
+        );
+        assert_eq!(data_bytes, expected_sent_count * block_count as usize * 4096);
+    }
+}
+
+#[test]
 fn only_a_command_beyond_the_largest_queue_size_terminates_the_association() {
     // The queue has 128 entries, but Linux keeps the depth of its first connection.
     let (mut fixture, Queues { admin, io }) = Fixture::new_serving();
