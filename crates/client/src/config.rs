@@ -34,7 +34,8 @@ pub struct HostConfig {
     /// Adds a CRC-32C to every payload, at the cost of one more pass over the data on both sides.
     /// Off by default; turn it on together with `has_header_digest`.
     pub has_data_digest: bool,
-    /// The time from submission after which a request fails. Default 30 s.
+    /// The time from submission after which a request fails. While an overloaded node makes requests queue, it
+    /// restarts whenever an earlier one of the same volume, direction and size class completes. Default 30 s.
     pub io_timeout: Duration,
     /// The interval between Keep Alive commands on each association. Nodes are told to end an
     /// association after three intervals of silence. Default 5 s.

@@ -26,6 +26,8 @@ const MIN_EXEMPT_WAIT: Duration = Duration::from_secs(2);
 const MIN_EXEMPT_LATENCY: Duration = Duration::from_secs(15);
 /// A lane with this many commands in flight cannot use the last quarter of a queue.
 const BUSY_LANE_COMMAND_COUNT: usize = 4;
+/// A node that returns a command after this long is overloaded. One that answers in half of it has room for more.
+const MIN_PUSHBACK_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LaneKey {
@@ -49,6 +51,10 @@ struct Lane {
     service_time: Duration,
     /// The peer in whose `blocked_lanes` this lane is.
     blocking_peer: Option<usize>,
+    completed_at: Timestamp,
+    /// Set from a node's pushback until the lane's backlog is gone. A returned command loses its turn on the node, so
+    /// the backlog waits here, in order, and a request times out only if the lane stops moving.
+    max_in_flight_count: Option<usize>,
 }
 
 pub(super) struct Path {
@@ -75,6 +81,8 @@ impl VolumeState {
 pub(super) struct Dispatch {
     pub peer_index: usize,
     pub sent_at: Timestamp,
+    /// The node does not execute the command after this time.
+    deadline: Timestamp,
     /// The commands of its lane in flight when it was sent, itself included.
     lane_depth: u32,
 }
@@ -125,6 +133,15 @@ impl HostMachine {
         Ok(())
     }
 
+    /// Returns when `request` times out.
+    pub(super) fn get_request_deadline(&self, request: &Request) -> Timestamp {
+        let lane = &self.volumes[request.lane.volume.0].lanes[request.lane.get_index()];
+        let start = lane
+            .max_in_flight_count
+            .map_or(request.submitted_at, |_| request.submitted_at.max(lane.completed_at));
+        request.dispatch.map_or(start + self.shared.settings.config.io_timeout, |dispatch| dispatch.deadline)
+    }
+
     fn is_exempt(&self, lane: &Lane) -> bool {
         let backlog = lane.service_time * (lane.waiting.len() + lane.in_flight_count) as u32;
         lane.waiting.front().is_some_and(|index| {
@@ -141,6 +158,7 @@ impl HostMachine {
         let depth = association.get_io_queue_depth();
         let slot_count = if in_flight_count < BUSY_LANE_COMMAND_COUNT { depth } else { depth - depth / 4 };
         association.get_io_command_count() < slot_count
+            && lane.max_in_flight_count.is_none_or(|max_count| in_flight_count < max_count)
             && (!key.is_large
                 || in_flight_count == 0
                 || peer.large_bytes_in_flight < MAX_LARGE_BYTES_IN_FLIGHT
@@ -152,14 +170,14 @@ impl HostMachine {
         let Some(request_index) = lane.waiting.pop_front() else { return };
         lane.in_flight_count += 1;
         let lane_depth = lane.in_flight_count as u32;
+        let deadline = self.get_request_deadline(&self.requests[request_index]);
         let request = &mut self.requests[request_index];
-        request.dispatch = Some(Dispatch { peer_index, sent_at: self.shared.now, lane_depth });
+        request.dispatch = Some(Dispatch { peer_index, sent_at: self.shared.now, deadline, lane_depth });
         let peer = &mut self.peers[peer_index];
         if key.is_large {
             peer.large_bytes_in_flight += request.operation.get_transfer_bytes();
         }
         let association = peer.association.as_mut().expect("has_room found the association");
-        let deadline = request.submitted_at + self.shared.settings.config.io_timeout;
         association.send_io(
             &mut self.shared,
             request_index,
@@ -237,18 +255,36 @@ impl HostMachine {
     pub(super) fn complete_request(&mut self, request_index: usize, result: Result<Bytes, Error>) {
         let Request { lane, dispatch, .. } = self.requests[request_index];
         if let Some(Dispatch { sent_at, lane_depth, .. }) = dispatch {
-            self.get_lane(lane).service_time = self.shared.now.saturating_sub(sent_at) / lane_depth;
+            let (now, lane) = (self.shared.now, self.get_lane(lane));
+            let latency = now.saturating_sub(sent_at);
+            lane.service_time = latency / lane_depth;
+            if result.is_ok() {
+                lane.completed_at = now;
+                let growth = usize::from(latency < MIN_PUSHBACK_WAIT / 2);
+                lane.max_in_flight_count = lane.max_in_flight_count.map(|max_count| max_count + growth);
+            }
         }
         self.clear_dispatch(request_index);
+        let lane = self.get_lane(lane);
+        if lane.waiting.is_empty() && lane.in_flight_count == 0 {
+            lane.max_in_flight_count = None;
+        }
         let tag = self.requests.remove(request_index).tag;
         self.shared.events.push_back(Event::Completed { tag, result });
     }
 
     /// Repeats a request that the target has returned, unless the target would return it again for its deadline.
     pub(super) fn retry_request(&mut self, request_index: usize) {
-        if self.shared.now
-            < self.requests[request_index].submitted_at + self.shared.settings.config.io_timeout
+        let Request { lane, dispatch, .. } = self.requests[request_index];
+        if let Some(dispatch) =
+            dispatch.filter(|dispatch| self.shared.now >= dispatch.sent_at + MIN_PUSHBACK_WAIT)
         {
+            let (lane, max_count) = (self.get_lane(lane), dispatch.lane_depth.div_ceil(2) as usize);
+            lane.max_in_flight_count =
+                Some(lane.max_in_flight_count.map_or(max_count, |count| count.min(max_count)));
+        }
+        self.clear_dispatch(request_index);
+        if self.shared.now < self.get_request_deadline(&self.requests[request_index]) {
             self.requeue_request(request_index);
         } else {
             self.expire_request(request_index);
@@ -271,10 +307,10 @@ impl HostMachine {
         self.changed_volumes.push(key.volume);
     }
 
-    /// Fails the waiting requests of `key` that were submitted at or before `submitted_by`.
-    pub(super) fn expire_waiting_requests(&mut self, key: LaneKey, submitted_by: Timestamp) {
+    /// Fails the waiting requests of `key` that have timed out.
+    pub(super) fn expire_waiting_requests(&mut self, key: LaneKey) {
         while let Some(request_index) = self.get_lane(key).waiting.front().copied()
-            && self.requests[request_index].submitted_at <= submitted_by
+            && self.get_request_deadline(&self.requests[request_index]) <= self.shared.now
         {
             self.get_lane(key).waiting.pop_front();
             self.expire_request(request_index);
