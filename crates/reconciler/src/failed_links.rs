@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::{NodeId, Timestamp};
 
 use crate::state::{ClusterState, Evidence, Liveness, Node};
@@ -16,6 +16,20 @@ const RECONNECTION_TIME: Duration = Duration::from_millis(90);
 /// The same for the link of a new volume. Many of those may connect at once.
 pub(crate) const FIRST_CONNECTION_TIME: Duration = Duration::from_secs(3);
 const CUT_CONFIRMATION_TIME: Duration = Duration::from_secs(1);
+/// How long a required member on a healthy node may be unreachable before it is dropped. Within
+/// this time the failure detector finds out whether the fault is the target's own.
+pub(crate) const ONLINE_MEMBER_GRACE: Duration = Duration::from_millis(350);
+/// A single failed link cannot be blamed on either end.
+const MIN_FAILED_PEER_COUNT: usize = 2;
+/// Before its links count as cut, a node is blamed only if one in this many has failed.
+const PEERS_PER_FAILED_PEER: usize = 10;
+/// They must also be this many times those of the median node.
+const OUTLIER_FACTOR: usize = 2;
+
+/// Returns what the delays at the `ends` of a link add to each time that it has to recover.
+pub(crate) fn get_grace_extension(cluster: &ClusterState, ends: [NodeId; 2]) -> Duration {
+    cluster.network.extend_timeout(cluster.now, &ends, ONLINE_MEMBER_GRACE) - ONLINE_MEMBER_GRACE
+}
 
 struct FailedLink {
     since: Timestamp,
@@ -25,6 +39,14 @@ struct FailedLink {
     is_new: bool,
     /// When both nodes had sent a later heartbeat. Until then one may simply have crashed or stalled.
     confirmed_at: Option<Timestamp>,
+}
+
+impl FailedLink {
+    /// Whether it still failed well after both of its nodes were known to run.
+    fn is_cut(&self, extension: Duration) -> bool {
+        self.confirmed_at
+            .is_some_and(|time| self.last_reported_at >= time + CUT_CONFIRMATION_TIME + extension)
+    }
 }
 
 /// By the member's node, and then the target's.
@@ -49,12 +71,12 @@ impl FailedLinks {
         self.0.entry((member, target)).and_modify(|link| link.last_reported_at = now);
     }
 
-    /// Returns the links that still failed well after both of their nodes were known to run.
-    pub fn list_cut_links(&self) -> Vec<[NodeId; 2]> {
-        let is_cut = |link: &FailedLink| {
-            link.confirmed_at.is_some_and(|time| link.last_reported_at >= time + CUT_CONFIRMATION_TIME)
-        };
-        self.0.iter().filter(|(_, link)| is_cut(link)).map(|(&ends, _)| ends.into()).collect()
+    pub fn list_cut_links(&self, cluster: &ClusterState) -> Vec<[NodeId; 2]> {
+        let links = self.0.iter().map(|(&ends, link)| (ends.into(), link));
+        links
+            .filter(|(ends, link)| link.is_cut(get_grace_extension(cluster, *ends)))
+            .map(|(ends, _)| ends)
+            .collect()
     }
 
     pub fn record_recovery(&mut self, (target, member): (NodeId, NodeId)) {
@@ -78,32 +100,57 @@ impl FailedLinks {
         last_heartbeats: &FxHashMap<NodeId, Timestamp>,
     ) -> Vec<(NodeId, Evidence)> {
         let (now, nodes) = (cluster.now, &cluster.nodes);
-        self.0.retain(|(first, second), link| {
-            now < link.since + FAILED_LINK_LIFETIME
+        self.0.retain(|&(first, second), link| {
+            now < link.since + FAILED_LINK_LIFETIME + get_grace_extension(cluster, [first, second])
                 && [first, second].iter().all(|id| nodes.get(id).is_some_and(|node| is_settled(node, now)))
         });
-        let mut neighbors: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
+        let mut failures: BTreeMap<NodeId, FailedPeers> = BTreeMap::new();
         for (&(first, second), link) in &mut self.0 {
+            let extension = get_grace_extension(cluster, [first, second]);
             let grace = if link.is_new { FIRST_CONNECTION_TIME } else { RECONNECTION_TIME };
             if [first, second].iter().all(|id| last_heartbeats.get(id).is_some_and(|time| *time > link.since))
-                && now >= *link.confirmed_at.get_or_insert(now) + grace
+                && now >= *link.confirmed_at.get_or_insert(now) + grace + extension
             {
-                neighbors.entry(first).or_default().insert(second);
-                neighbors.entry(second).or_default().insert(first);
+                for (id, peer) in [(first, second), (second, first)] {
+                    *failures.entry(id).or_default().entry(peer).or_default() |= link.is_cut(extension);
+                }
             }
         }
+        let mut counts = Vec::from_iter(nodes.keys().map(|id| failures.get(id).map_or(0, BTreeMap::len)));
+        counts.sort_unstable();
+        let median_count = counts.get(counts.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let degraded_count = nodes.values().filter(|node| node.is_degraded() && !node.is_probing()).count();
         let mut verdicts = Vec::new();
         while degraded_count + verdicts.len() < nodes.len().div_ceil(3)
-            && let Some((&id, peers)) = neighbors.iter().max_by_key(|(_, peers)| peers.len())
-            && peers.len() >= 2
+            && let Some(id) = failures.iter().max_by_key(|(_, peers)| peers.len()).map(|(id, _)| *id)
         {
-            verdicts.push((id, Evidence::FailedLinks { peer_count: peers.len() }));
-            neighbors.remove(&id);
-            neighbors.values_mut().for_each(|peers| _ = peers.remove(&id));
+            let peers = failures.remove(&id).expect("the key was just found");
+            if is_node_at_fault(cluster, &nodes[&id], &peers, median_count) {
+                verdicts.push((id, Evidence::FailedLinks { peer_count: peers.len() }));
+                failures.values_mut().for_each(|peers| _ = peers.remove(&id));
+            }
         }
         verdicts
     }
+}
+
+/// The peers with which a node has a failed link, and whether that link is cut.
+type FailedPeers = BTreeMap<NodeId, bool>;
+
+/// `median_count` is the number of failed peers of the fleet's median node.
+fn is_node_at_fault(
+    cluster: &ClusterState,
+    node: &Node,
+    failures: &FailedPeers,
+    median_count: usize,
+) -> bool {
+    let count_peers = || {
+        let members = cluster.iter_node_volumes(node).flat_map(|volume| &volume.get_record().members);
+        FxHashSet::from_iter(members.map(|member| member.node)).len().saturating_sub(1)
+    };
+    failures.values().filter(|is_cut| **is_cut).count() >= MIN_FAILED_PEER_COUNT
+        || (failures.len() >= MIN_FAILED_PEER_COUNT.max(median_count * OUTLIER_FACTOR)
+            && failures.len() * PEERS_PER_FAILED_PEER >= count_peers())
 }
 
 /// Whether a failure of one of its links is news.

@@ -150,6 +150,7 @@ impl Reconciler {
             return;
         }
         self.disks.run_periodic_checks(&mut self.cluster);
+        crate::reactions::update_fleet_limits(&mut self.cluster);
         for check in FailureDetector::CHECKS {
             let verdicts = check(&mut self.detector, &self.cluster);
             apply_verdicts(&mut self.cluster, verdicts);
@@ -157,7 +158,7 @@ impl Reconciler {
         for (id, evidence) in self.detector.check_failed_links(&self.cluster) {
             self.degradation.exclude_node(&mut self.cluster, id, evidence);
         }
-        for ends in self.detector.list_cut_links() {
+        for ends in self.detector.list_cut_links(&self.cluster) {
             degrade_link(&mut self.cluster, ends, LinkEvidence::Cut);
         }
         self.degradation.run_periodic_checks(&mut self.cluster);

@@ -1,8 +1,11 @@
 //! Replicator settings.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use voldrain_types::RunId;
+
+use crate::NodeEgress;
 
 /// A safety mechanism that the simulator can remove, to show that its checks notice. Only a build with
 /// `--cfg removable_safeguards` has the switch, and in any other the branches without one are dead code.
@@ -50,7 +53,10 @@ pub struct ReplicationConfig {
     pub run: RunId,
     pub shard_index: u16,
     pub shard_count: u16,
-    /// A member that has a request and shows no progress for this long is reported failed.
+    /// The same instance for all shards of a node.
+    pub node_egress: Arc<NodeEgress>,
+    /// A member that has a request and shows no progress for this long is reported failed. Long round trips extend
+    /// it, and `link_timeout` and `hold_limit` too.
     pub member_timeout: Duration,
     /// A link that has an unanswered barrier and delivers no reply for this long is reconnected.
     pub link_timeout: Duration,
@@ -103,6 +109,7 @@ impl ReplicationConfig {
             run,
             shard_index,
             shard_count,
+            node_egress: NodeEgress::new(shard_count),
             member_timeout: Duration::from_secs(1),
             link_timeout: Duration::from_secs(3),
             handoff_timeout: Duration::from_millis(100),

@@ -20,6 +20,7 @@ pub mod message;
 mod output;
 mod replica;
 mod replicator;
+mod round_trips;
 mod target;
 mod verify;
 mod volume;
@@ -27,6 +28,7 @@ mod wait_log;
 mod wire;
 
 pub use config::{ReplicationConfig, Safeguard};
+pub use flow::NodeEgress;
 pub use link_silence::LinkSilence;
 pub use message::{Reply, Request};
 pub use output::{ConnectionId, LinkClass, LinkKey, Output, ReplicationStatistics};

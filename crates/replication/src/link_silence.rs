@@ -13,7 +13,7 @@ use crate::LinkKey;
 /// A link is inspected once a barrier has waited for this long.
 pub(crate) const INSPECTION_DELAY: Duration = Duration::from_millis(40);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
-/// The timeout is this many times the longest silence that has recently ended.
+/// The timeout is this many times the longest silence that has recently ended, or the longest recent round trip.
 const PEAK_FACTOR: u32 = 3;
 /// TCP's own timeouts follow the round-trip time, so they protect a link with a long but steady delay.
 const MIN_TIMEOUT_COUNT: u8 = 3;
@@ -43,10 +43,12 @@ impl SilenceMonitor {
         now: Timestamp,
         key: LinkKey,
         silence: LinkSilence,
+        peak_round_trip: Duration,
     ) -> Option<Timestamp> {
         let start = now.saturating_sub(silence.duration);
         self.starts.insert(key, start);
-        (silence.timeout_count >= MIN_TIMEOUT_COUNT).then(|| start + self.get_timeout(now, key.node))
+        (silence.timeout_count >= MIN_TIMEOUT_COUNT)
+            .then(|| start + self.get_timeout(now, key.node).max(peak_round_trip * PEAK_FACTOR))
     }
 
     pub fn end_silence(&mut self, now: Timestamp, key: LinkKey) {
@@ -81,7 +83,7 @@ mod tests {
         let mut observe_silence = |id, duration_ms| {
             let key = LinkKey { node: NodeId(id), shard: 0, class: LinkClass::Live };
             let silence = LinkSilence { duration: Duration::from_millis(duration_ms), timeout_count: 3 };
-            monitor.record_silence(now, key, silence);
+            monitor.record_silence(now, key, silence, Duration::ZERO);
             monitor.end_silence(now, key);
             [1, 2, 3].map(|id| monitor.get_timeout(now, NodeId(id)).as_millis())
         };

@@ -10,6 +10,7 @@ use voldrain_types::health::PeerDegradation;
 use voldrain_types::{Backoff, DiskKey, Member, NodeDisks, NodeId, RunId, Timestamp, VolumeId};
 
 use crate::link_silence::SilenceMonitor;
+use crate::round_trips::RoundTrips;
 use crate::{LinkClass, LinkKey, Output, Request};
 
 /// Links that no request waits for open over a period of this much for each peer, within `STANDBY_SPREADS`. All
@@ -75,6 +76,7 @@ pub(crate) struct Links {
     next_degraded_probe_at: Timestamp,
     next_full_probe_at: Timestamp,
     pub silences: SilenceMonitor,
+    pub round_trips: RoundTrips,
 }
 
 impl Links {
@@ -158,6 +160,7 @@ impl Links {
         let has_come_online = peer.is_online && previous.is_some_and(|previous| !previous.is_online);
         if is_new_run {
             self.silences.forget_peer(peer.id);
+            self.round_trips.forget_peer(peer.id);
         } else if !has_come_online {
             return Vec::new();
         }
@@ -168,6 +171,7 @@ impl Links {
     pub fn remove_peer(&mut self, node: NodeId) {
         self.peers.remove(&node);
         self.silences.forget_peer(node);
+        self.round_trips.forget_peer(node);
         self.degraded_peers.remove(&node);
     }
 
@@ -320,16 +324,29 @@ impl Links {
     pub fn probe_links(&mut self) {
         let is_unanswered =
             self.probed_key.take().is_some_and(|key| self.get_oldest_barrier_time(key).is_some());
-        if is_unanswered || self.unprobed_keys.is_empty() {
-            self.unprobed_keys =
-                self.links.keys().copied().filter(|key| key.class == LinkClass::Live).collect();
+        if is_unanswered {
+            self.unprobed_keys.clear();
+            self.list_live_links().into_iter().for_each(|key| _ = self.probe_link(key));
+        } else {
+            self.probed_key = self.probe_next_link();
+        }
+    }
+
+    fn list_live_links(&self) -> Vec<LinkKey> {
+        self.links.keys().copied().filter(|key| key.class == LinkClass::Live).collect()
+    }
+
+    /// Asks for a barrier on the next live link of this round that can take one, and returns that link.
+    pub fn probe_next_link(&mut self) -> Option<LinkKey> {
+        if self.unprobed_keys.is_empty() {
+            self.unprobed_keys = self.list_live_links();
         }
         while let Some(key) = self.unprobed_keys.pop() {
-            if self.probe_link(key) && !is_unanswered {
-                self.probed_key = Some(key);
-                return;
+            if self.probe_link(key) {
+                return Some(key);
             }
         }
+        None
     }
 
     /// Finds out whether the silence of one link is this node's own. Returns false if it has done so recently.
@@ -337,9 +354,7 @@ impl Links {
         let is_due = now >= self.next_full_probe_at;
         if is_due {
             self.next_full_probe_at = now + FULL_PROBE_INTERVAL;
-            for key in Vec::from_iter(self.links.keys().copied().filter(|key| key.class == LinkClass::Live)) {
-                self.probe_link(key);
-            }
+            self.list_live_links().into_iter().for_each(|key| _ = self.probe_link(key));
         }
         is_due
     }
@@ -407,11 +422,12 @@ impl Links {
     }
 
     /// Starts the reconnections that are due. Returns the links to drop: bulk links that are idle,
-    /// and live links with an unanswered barrier, if `is_overdue` holds for both it and their last reply.
+    /// and live links with an unanswered barrier, if `is_overdue` holds for both it and their last reply,
+    /// with the extension of their timeout.
     pub fn handle_tick(
         &mut self,
         now: Timestamp,
-        is_overdue: impl Fn(Timestamp) -> bool,
+        is_overdue: impl Fn(Timestamp, Duration) -> bool,
         outputs: &mut VecDeque<Output>,
     ) -> Vec<LinkKey> {
         let mut expired_keys = Vec::new();
@@ -432,7 +448,9 @@ impl Links {
                     true
                 }
                 (_, LinkClass::Live) => link.sent_barriers.front().is_some_and(|(_, sent_at)| {
-                    expired_keys.extend(is_overdue(link.last_reply_at.max(*sent_at)).then_some(*key));
+                    let extension = self.round_trips.get_timeout_extension(now, key.node);
+                    expired_keys
+                        .extend(is_overdue(link.last_reply_at.max(*sent_at), extension).then_some(*key));
                     true
                 }),
             }
@@ -465,7 +483,7 @@ mod tests {
         }
         links.set_standing_links(Timestamp::ZERO, &keys);
         let counts = Vec::from_iter((1..=10).map(|second| {
-            links.handle_tick(Duration::from_secs(second), |_| false, &mut outputs);
+            links.handle_tick(Duration::from_secs(second), |_, _| false, &mut outputs);
             outputs.drain(..).count()
         }));
         assert_eq!(counts.iter().sum::<usize>(), keys.len());

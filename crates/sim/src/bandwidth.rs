@@ -6,7 +6,7 @@ use std::time::Duration;
 use voldrain_types::{DiskKey, Timestamp};
 
 use crate::network::Machine;
-use crate::network::delays::{InterfaceBandwidth, get_transfer_time};
+use crate::network::delays::{EgressQueue, InterfaceBandwidth, get_transfer_time};
 use crate::{Failure, World};
 
 /// A disk that transfers one request at a time, in the order of their arrival.
@@ -68,6 +68,23 @@ impl World {
             .network
             .interfaces
             .insert(Machine::Node(index), std::array::from_fn(create_direction));
+    }
+
+    /// Passes all that a node sends through one queue, in which heartbeats and barriers wait behind data. `None`
+    /// removes the queue.
+    pub fn set_egress_bandwidth(&mut self, index: usize, bytes_per_second: Option<u64>) {
+        let queues = &mut self.environment.network.egress_queues;
+        queues.remove(&Machine::Node(index));
+        queues.extend(bytes_per_second.map(|bytes_per_second| {
+            let queue = EgressQueue { bytes_per_second, idle_at: Timestamp::ZERO, max_delay: Duration::ZERO };
+            (Machine::Node(index), queue)
+        }));
+    }
+
+    /// Returns the longest time that a packet has spent in an egress queue since the last call.
+    pub fn take_max_queue_delay(&mut self) -> Duration {
+        let queues = self.environment.network.egress_queues.values_mut();
+        queues.map(|queue| std::mem::take(&mut queue.max_delay)).max().unwrap_or_default()
     }
 
     /// While `is_hung`, the store of a running node finishes no request.

@@ -45,6 +45,10 @@ pub struct HealthSample {
     /// The mean over the disks that finished any request.
     pub disk_request_count: u64,
     pub links: Vec<LinkSample>,
+    /// The recent peak of the round trips that is common among the shard's peers.
+    pub common_round_trip_us: u32,
+    /// A volume has waited for the node's egress window.
+    pub is_egress_limited: bool,
 }
 
 impl HealthSample {

@@ -28,7 +28,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use voldrain_disk_io::LocalSubmitter;
 use voldrain_node_core::{RoutedMessage, ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
-use voldrain_replication::{LinkKey, ReplicationConfig};
+use voldrain_replication::{LinkKey, NodeEgress, ReplicationConfig};
 use voldrain_types::{DiskId, NodeId, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
@@ -188,12 +188,14 @@ pub(crate) fn start_shards(
         socket_waits: Default::default(),
         origin: read_boot_time(),
     }));
+    let node_egress = NodeEgress::new(shard_count);
     let mut shards = Vec::new();
     for (index, store) in (0..shard_count).zip(stores) {
         let buffer_bytes = (config.buffer_memory_bytes / 2 / usize::from(shard_count)).max(MIN_BUFFER_BYTES);
         let move_bytes_per_second =
             config.move_bandwidth.and_then(|size| size.0.div_ceil(shard_count.into()).try_into().ok());
         let config = ReplicationConfig {
+            node_egress: node_egress.clone(),
             buffer_bytes,
             move_bytes_per_second,
             ..ReplicationConfig::new(run, index, shard_count)

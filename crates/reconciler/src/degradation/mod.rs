@@ -108,7 +108,10 @@ pub(crate) struct DegradationMonitor {
 impl DegradationMonitor {
     pub fn record_statistics(&mut self, cluster: &mut ClusterState, id: NodeId, statistics: &NodeStatistics) {
         let is_degraded = cluster.nodes[&id].degradation.is_some();
-        for (id, evidence) in self.symptoms.record_statistics(cluster.now, id, is_degraded, statistics) {
+        let is_congested = cluster.network.is_node_congested(cluster.now, id);
+        for (id, evidence) in
+            self.symptoms.record_statistics(cluster.now, id, is_degraded, is_congested, statistics)
+        {
             if cluster.nodes.get(&id).is_some_and(Node::is_reachable) {
                 self.apply_evidence(cluster, id, evidence);
             }
@@ -136,7 +139,8 @@ impl DegradationMonitor {
             }
         }
         for (ends, percent) in lossy_links {
-            if !ends.iter().any(|id| findings.contains_key(id)) {
+            let is_explained = |id| findings.contains_key(&id) || cluster.network.is_node_congested(now, id);
+            if !ends.into_iter().any(is_explained) {
                 degrade_link(cluster, ends, LinkEvidence::Loss { percent });
             }
         }
@@ -152,6 +156,10 @@ impl DegradationMonitor {
     }
 
     fn apply_evidence(&mut self, cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
+        // The nodes that would take its work are no faster.
+        if evidence.is_network_symptom() && cluster.network.is_fleet_congested(cluster.now) {
+            return;
+        }
         let node = &cluster.nodes[&id];
         // Targets do not start waiting for a replica with a high latency, so a verdict would only delay its return.
         // But only a verdict keeps new replicas away from it, and has those rebuilt that never catch up.

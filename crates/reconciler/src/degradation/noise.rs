@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use voldrain_types::{NodeId, PeakDelay, Timestamp};
+use voldrain_types::{NodeId, PeakDelay, Timestamp, find_common_value};
 
 /// Longer than the heartbeat interval, so that each round has samples of every node.
 pub(super) const ROUND_DURATION: Duration = Duration::from_millis(190);
-/// A disturbance is common if one node in this many has had it, and at least two.
-const NODES_PER_DISTURBANCE: usize = 10;
 const DURATION_FACTOR: u32 = 4;
 const MAX_TOLERATED_DURATION: Duration = Duration::from_secs(20);
 const WAIT_FACTOR: u32 = 2;
@@ -16,13 +14,6 @@ const MIN_TOLERATED_WAIT: Duration = Duration::from_millis(200);
 const MAX_TOLERATED_WAIT: Duration = Duration::from_secs(1);
 /// A disturbance has ended after this long without late work.
 const MAX_GAP: Duration = Duration::from_millis(500);
-
-/// Returns the longest of `delays`, one for each node, that is common.
-pub(crate) fn find_common_delay(delays: impl Iterator<Item = Duration>) -> Duration {
-    let mut delays = Vec::from_iter(delays);
-    delays.sort_unstable();
-    delays.iter().nth_back((delays.len() / NODES_PER_DISTURBANCE).max(2) - 1).copied().unwrap_or_default()
-}
 
 struct Disturbance {
     start: Timestamp,
@@ -87,8 +78,8 @@ impl FleetNoise {
             self.nodes.insert(id, node);
         }
         self.common_duration =
-            find_common_delay(self.nodes.values().map(|node| node.peak_duration.get_delay(now)));
-        self.common_wait = find_common_delay(self.nodes.values().map(|node| node.peak_wait.get_delay(now)));
+            find_common_value(self.nodes.values().map(|node| node.peak_duration.get_delay(now)));
+        self.common_wait = find_common_value(self.nodes.values().map(|node| node.peak_wait.get_delay(now)));
     }
 
     /// Whether the disturbance of `id`, with a backlog of `wait_ms`, is neither much longer nor much worse than the

@@ -288,6 +288,8 @@ struct NodeHistory {
     /// Of its busiest shard, in its latest heartbeat with samples.
     latest_cpu_share: f64,
     is_degraded: bool,
+    /// From `NetworkConditions::is_node_congested`.
+    is_congested: bool,
     /// The end of its last round without late work or a backlog.
     last_normal_at: Timestamp,
     catching_up_until: Timestamp,
@@ -305,7 +307,9 @@ impl NodeHistory {
         let usual_rate = self.usual_work_rate;
         // Only a surge explains loss, because a node that is always busy loses nothing.
         let min_usual_share = if evidence.is_loss() { OVERLOAD_FACTOR } else { SUSTAINED_WORK_SHARE };
-        rate > median_rate * OVERLOAD_FACTOR && rate > usual_rate * min_usual_share
+        // A full network explains its symptoms, unless it carries far less than those of other nodes.
+        (self.is_congested && evidence.is_network_symptom() && rate > median_rate * COLLAPSED_WORK_SHARE)
+            || (rate > median_rate * OVERLOAD_FACTOR && rate > usual_rate * min_usual_share)
     }
 }
 
@@ -333,17 +337,18 @@ pub(super) struct SymptomDetector {
 }
 
 impl SymptomDetector {
-    /// Returns the evidence that cannot wait for the end of the round. The round trips of a degraded node say nothing
-    /// about its peers.
+    /// Returns the evidence that cannot wait for the end of the round. The round trips of a degraded or congested node say
+    /// nothing about its peers.
     pub fn record_statistics(
         &mut self,
         now: Timestamp,
         id: NodeId,
         is_degraded: bool,
+        is_congested: bool,
         statistics: &NodeStatistics,
     ) -> Vec<(NodeId, Evidence)> {
         let (round, history) = (&mut self.round, self.histories.entry(id).or_default());
-        history.is_degraded = is_degraded;
+        (history.is_degraded, history.is_congested) = (is_degraded, is_congested);
         if std::mem::replace(&mut history.catch_up_bytes, statistics.catch_up_bytes)
             < statistics.catch_up_bytes
         {
@@ -379,7 +384,7 @@ impl SymptomDetector {
                 let peer = round.nodes.entry(link.peer).or_default();
                 peer.backlog_ms = peer.backlog_ms.max(link.backlog_age_ms);
                 peer.received_segments.add(id, link.lost_segment_count, link.segment_count);
-                if !is_degraded {
+                if !is_degraded && !is_congested {
                     peer.wait_ms = peer.wait_ms.max(link.get_wait_ms());
                     round.round_trips.add(link.late_round_trip_count, link.round_trip_count);
                     peer.answered_round_trips.add(id, link.late_round_trip_count, link.round_trip_count);
@@ -600,7 +605,7 @@ mod tests {
                     steal_percent,
                     ..NodeStatistics::default()
                 };
-                detector.record_statistics(now, NodeId(id), false, &statistics);
+                detector.record_statistics(now, NodeId(id), false, false, &statistics);
             }
             detector.finish_round(now, |_| true).values().any(|finding| *finding != Finding::Inconclusive)
         })

@@ -83,10 +83,15 @@ impl Membership {
             self.deferred_volumes.insert(id);
             return;
         }
+        let member_count = change.members.len();
         add_new_members(cluster, id, &mut change);
         if !changes_record && change.members == record.members {
             return;
         }
+        let addition_count = if change.replaces_suspect { change.members.len() - member_count } else { 0 };
+        cluster
+            .reaction_budget
+            .charge_reactions(cluster.now, change.suspect_drop_count + addition_count as u32);
         for &(node, health) in &change.failed_nodes {
             let now = cluster.now;
             cluster.observe_volume(id).record_member_failure(node, now, health);

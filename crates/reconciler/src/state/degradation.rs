@@ -50,6 +50,11 @@ impl Evidence {
         matches!(self, Self::OutboundLoss { .. } | Self::InboundLoss { .. })
     }
 
+    /// Whether congestion can cause it.
+    pub fn is_network_symptom(self) -> bool {
+        self.is_loss() || matches!(self, Self::LateReplies { .. })
+    }
+
     pub fn get_slow_disk(self) -> Option<DiskKey> {
         if let Self::SlowDisk { disk, .. } | Self::DiskLatency { disk, .. } = self {
             Some(disk)

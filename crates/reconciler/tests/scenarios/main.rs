@@ -30,6 +30,7 @@ mod proven_copies;
 mod random_commands;
 mod random_faults;
 mod random_rollouts;
+mod reactions;
 mod replica_moves;
 mod restored_records;
 mod retirement;

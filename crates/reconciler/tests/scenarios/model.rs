@@ -61,6 +61,12 @@ pub struct ModelNode {
     pub disk_space: Option<DiskSpace>,
     /// Targets elsewhere report its replicas as timed out.
     pub has_silent_links: bool,
+    /// Targets report that its replicas are far slower than the others, its own targets too.
+    pub has_slow_replicas: bool,
+    /// The indexes of the nodes whose targets cannot reach it.
+    pub blocked_sources: Vec<usize>,
+    /// If set, each heartbeat reports a full egress window and this round trip.
+    pub congested_round_trip: Option<Duration>,
     /// By how many epochs its replicas are fenced beyond their records.
     pub fence_lead: u64,
     pub is_shutdown_permitted: bool,
@@ -532,8 +538,13 @@ impl Model {
                 late_disk_time_us: latency.saturating_sub(LATE_DISK_LATENCY).as_micros() as u64,
                 ..Default::default()
             });
+            let congestion = self.nodes[index].congested_round_trip.map(|round_trip| HealthSample {
+                common_round_trip_us: round_trip.as_micros() as u32,
+                is_egress_limited: true,
+                ..Default::default()
+            });
             let statistics = NodeStatistics {
-                health_samples: Vec::from_iter(sample),
+                health_samples: Vec::from_iter(sample.into_iter().chain(congestion)),
                 disk_health: self.nodes[index].disk_health,
                 disk_space: self.nodes[index].disk_space,
                 connected_hosts: self.nodes[index].stalled_connections.clone(),
@@ -584,7 +595,9 @@ impl Model {
         let get_health = |member: &Member| {
             let node = &self.nodes[self.indexes[&member.node]];
             let is_blocked = member.node != record.target_node
-                && (node.blocks_inbound_links || target.blocks_outbound_links);
+                && (node.blocks_inbound_links
+                    || target.blocks_outbound_links
+                    || node.blocked_sources.contains(&self.indexes[&record.target_node]));
             if !node.is_running || is_blocked {
                 MemberHealth::Failed(FailureReason::Unreachable)
             } else if node.frozen_since.is_some_and(|since| self.now >= since + MEMBER_TIMEOUT)
@@ -592,6 +605,8 @@ impl Model {
                 || node.has_replica_timeouts
             {
                 MemberHealth::Failed(FailureReason::Timeout)
+            } else if node.has_slow_replicas {
+                MemberHealth::Failed(FailureReason::Slow)
             } else if node.has_failed_storage {
                 MemberHealth::Failed(FailureReason::Refused)
             } else if member.role == Role::Syncing

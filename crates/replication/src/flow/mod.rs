@@ -6,8 +6,9 @@
 //! Each disk has its own windows, so a member that stalls holds no credit of another disk. One that waits for
 //! space holds none at all.
 //!
-//! Volumes that wait for credit are served by the length of their wait and by their recent [`Usage`].
+//! All that leaves the node also passes one [`EgressWindow`]. Volumes that wait for credit are served by the length of their wait and by their recent [`Usage`].
 
+mod egress;
 mod grants;
 mod rate_limit;
 mod usage;
@@ -18,6 +19,8 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_types::{DiskKey, NodeDisks, NodeId, Timestamp, VolumeId};
 
+pub(crate) use self::egress::EgressWindow;
+pub use self::egress::NodeEgress;
 use self::grants::MIN_GRANT_BYTES;
 pub(crate) use self::grants::{DEFAULT_GRANT_BYTES, Grants};
 pub(crate) use self::rate_limit::RateLimiter;
@@ -27,6 +30,7 @@ use crate::{LinkKey, ReplicationConfig};
 
 /// How long after a light request the windows that it passed through keep their queues short.
 pub(crate) const CONTENTION_DURATION: Duration = Duration::from_millis(500);
+const QUANTUM_BYTES: usize = 64 << 10;
 /// If more than one disk in this many is late, the cause is their load.
 const LATE_DISK_DIVISOR: usize = 4;
 /// Late disks on fewer nodes may be independent faults, although they are a large share of a small cluster.
@@ -39,19 +43,21 @@ pub(crate) enum Resource {
     Link(LinkKey, DiskKey),
     LocalWrites(DiskKey),
     LocalReads(DiskKey),
+    /// The node's network queue. It has an `EgressWindow` instead of a `Window`.
+    Egress,
 }
 
 impl Resource {
-    /// Returns `None` for a local disk.
+    /// Returns `None` for a resource of this node.
     fn get_peer(self) -> Option<NodeId> {
         match self {
             Self::Link(key, _) => Some(key.node),
-            Self::LocalWrites(_) | Self::LocalReads(_) => None,
+            Self::LocalWrites(_) | Self::LocalReads(_) | Self::Egress => None,
         }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Direction {
     Read,
     Write,
@@ -83,6 +89,9 @@ pub(crate) struct Credits {
     /// The bytes in flight to members that no target waits for.
     unawaited_bytes: usize,
     windows: FxHashMap<Resource, Window>,
+    pub egress: EgressWindow,
+    /// The windows of links that have entries in flight.
+    busy_link_count: usize,
     links: FxHashMap<LinkKey, LinkGrant>,
     /// By `Direction`.
     waiting_volumes: [Vec<VolumeId>; 2],
@@ -102,6 +111,8 @@ impl Credits {
             max_unawaited_bytes: config.buffer_bytes / 2,
             unawaited_bytes: 0,
             windows: FxHashMap::default(),
+            egress: EgressWindow::new(config),
+            busy_link_count: 0,
             links: FxHashMap::default(),
             waiting_volumes: Default::default(),
             busy_usage: Default::default(),
@@ -118,7 +129,10 @@ impl Credits {
             self.links.entry(key).or_default().disks.push(disk);
             self.divide_grant(key);
         }
-        self.windows.entry(resource).or_insert_with(|| Window::new(self.min_window_bytes, false))
+        let window =
+            self.windows.entry(resource).or_insert_with(|| Window::new(self.min_window_bytes, false));
+        window.egress_limit_bytes = self.egress.get_link_limit(self.busy_link_count);
+        window
     }
 
     /// Removes the idle windows of the disks that `peer` no longer has, and gives their shares to the others.
@@ -188,8 +202,14 @@ impl Credits {
         if class == Class::Unawaited {
             self.unawaited_bytes += charge.cost_bytes;
         }
+        if !matches!(resource, Resource::LocalWrites(_)) {
+            self.egress.add_bytes(now, length_bytes);
+        }
         let is_over_limit = self.unawaited_bytes > self.max_unawaited_bytes;
-        self.get_window(resource).add_charge(charge, is_over_limit);
+        let window = self.get_window(resource);
+        let was_idle = window.get_stall_start().is_none();
+        window.add_charge(charge, is_over_limit);
+        self.busy_link_count += usize::from(was_idle && resource.get_peer().is_some());
         charge
     }
 
@@ -198,7 +218,10 @@ impl Credits {
         if charge.class == Class::Unawaited {
             self.unawaited_bytes -= charge.cost_bytes;
         }
-        self.get_window(resource).remove_charge(charge, finished_at);
+        let window = self.get_window(resource);
+        window.remove_charge(charge, finished_at);
+        let is_idle = window.get_stall_start().is_none();
+        self.busy_link_count -= usize::from(is_idle && resource.get_peer().is_some());
         self.request_schedule(if matches!(resource, Resource::LocalReads(_)) {
             Direction::Read
         } else {
@@ -210,6 +233,11 @@ impl Credits {
         self.links.entry(key).or_default().byte_count = Some(byte_count);
         self.divide_grant(key);
         self.request_schedule(Direction::Write);
+    }
+
+    /// Returns what a volume may send in one turn. It always finishes a write that it has begun.
+    pub fn get_quantum_bytes(&self) -> u64 {
+        QUANTUM_BYTES.min(self.egress.get_turn_limit()) as u64
     }
 
     pub fn request_schedule(&mut self, direction: Direction) {
@@ -228,12 +256,23 @@ impl Credits {
         self.waiting_volumes[direction as usize].push(volume);
     }
 
-    /// Returns the waiting volumes if any of them may be able to proceed.
-    pub fn take_due_volumes(&mut self, direction: Direction) -> Vec<VolumeId> {
-        match std::mem::take(&mut self.is_schedule_due[direction as usize]) {
-            true => std::mem::take(&mut self.waiting_volumes[direction as usize]),
-            false => Vec::new(),
+    /// Returns whether the egress window has room again. If so, all waiting volumes are due. If not, none is.
+    pub fn reopen_egress(&mut self) -> bool {
+        let has_room = self.egress.has_room();
+        (self.egress.has_waiters, self.is_schedule_due) = (!has_room, [has_room; 2]);
+        has_room
+    }
+
+    /// Returns the waiting volumes of each direction in which any may be able to proceed.
+    pub fn take_due_volumes(&mut self) -> Vec<(VolumeId, Direction)> {
+        let is_due = std::mem::take(&mut self.is_schedule_due);
+        let mut volumes = Vec::new();
+        for direction in
+            [Direction::Read, Direction::Write].into_iter().filter(|direction| is_due[*direction as usize])
+        {
+            volumes.extend(self.waiting_volumes[direction as usize].drain(..).map(|id| (id, direction)));
         }
+        volumes
     }
 
     /// Records a request to this shard's disk. Returns whether it is a heavy one beside another volume's light ones.

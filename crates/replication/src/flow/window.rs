@@ -24,6 +24,8 @@ const SUSTAINED_DURATION: Duration = Duration::from_millis(100);
 const MAX_HEAVY_GAP: Duration = Duration::from_millis(2);
 /// Divides the smallest size for a sustained load beside light requests, down to `MIN_LOCAL_BYTES_PER_SECOND`.
 const SUSTAINED_DIVISOR: usize = 4;
+/// Divides a link's share of a congested network for the length of a part, which is sent on several links at once.
+const EGRESS_PART_DIVISOR: usize = 8;
 /// Up to this latency, that smaller window would cost more throughput than it gains.
 const MIN_SUSTAINED_LATENCY: Duration = Duration::from_micros(2500);
 /// The window of this shard's own disk, which all its targets share, allows this rate at any latency up to
@@ -85,6 +87,8 @@ pub(crate) struct Window {
     controller: LatencyController,
     /// The receiver's limit on light and heavy requests together. `None` for this shard's own disk.
     pub granted_bytes: Option<usize>,
+    /// Lowers `granted_bytes` while the node's network is congested.
+    pub(super) egress_limit_bytes: usize,
     /// By `Class`.
     in_flight_bytes: [usize; 4],
     round: Round,
@@ -106,6 +110,7 @@ impl Window {
             min_bytes,
             controller: LatencyController::new(min_bytes * INITIAL_FACTOR),
             granted_bytes: is_remote.then_some(DEFAULT_GRANT_BYTES),
+            egress_limit_bytes: usize::MAX,
             in_flight_bytes: [0; 4],
             round: Round::default(),
             last_progress_at: Timestamp::ZERO,
@@ -144,14 +149,18 @@ impl Window {
         let is_reduced = self.controller.get_size_bytes() < self.min_bytes;
         let unit_bytes = (self.min_bytes / if is_reduced { SUSTAINED_DIVISOR } else { 1 })
             .next_multiple_of(2 * BLOCK_SIZE);
-        (limit_bytes / unit_bytes).max(1) * (unit_bytes / 2)
+        let egress_bytes =
+            self.granted_bytes.map_or(usize::MAX, |_| self.egress_limit_bytes) / EGRESS_PART_DIVISOR;
+        let min_egress_bytes = self.min_bytes / (2 * SUSTAINED_DIVISOR);
+        ((limit_bytes / unit_bytes).max(1) * (unit_bytes / 2))
+            .min(egress_bytes.max(min_egress_bytes).next_multiple_of(BLOCK_SIZE))
     }
 
     /// Returns the class in which there is room for a request of `class`, if there is one.
     pub fn find_room(&mut self, class: Class, turn: Turn) -> Option<Class> {
         let [light_bytes, heavy_bytes, _, starved_bytes] = self.in_flight_bytes;
         let divisor = if turn == Turn::Overtaking { 2 } else { 1 };
-        let granted_bytes = self.granted_bytes.unwrap_or(usize::MAX);
+        let granted_bytes = self.granted_bytes.map_or(usize::MAX, |grant| grant.min(self.egress_limit_bytes));
         // Light requests get at most a quarter of the grant and heavy ones the rest, so neither starves the other.
         if class == Class::Light && light_bytes < self.min_bytes.min(granted_bytes / 4) {
             return Some(Class::Light);
@@ -159,9 +168,8 @@ impl Window {
         if turn == Turn::Unscheduled {
             return None;
         }
-        let has_starved_room =
-            |grant: usize| starved_bytes < (grant / 4).min(self.min_bytes * INITIAL_FACTOR) / divisor;
-        if class == Class::Starved && self.granted_bytes.is_none_or(has_starved_room) {
+        let max_starved_bytes = (granted_bytes / 4).min(self.min_bytes * INITIAL_FACTOR) / divisor;
+        if class == Class::Starved && (self.granted_bytes.is_none() || starved_bytes < max_starved_bytes) {
             return Some(Class::Starved);
         }
         if heavy_bytes + starved_bytes >= (granted_bytes - granted_bytes / 4) / divisor {

@@ -19,6 +19,8 @@ use voldrain_storage::{LogIndex, ReplicaStore};
 use voldrain_types::control::DeletionOrder;
 use voldrain_types::{DiskKey, LatencySummary, NodeId, ReplicaId, Role, Timestamp, VolumeId, VolumeRecord};
 
+use self::schedule::HeldCopies;
+pub(crate) use self::schedule::MAX_OVERTAKE_DURATION;
 use self::store_positions::StorePositions;
 pub use self::waits::{ExplainedWait, FinishedRequest};
 use crate::context::Context;
@@ -45,6 +47,7 @@ pub struct Replicator<S> {
     probed_request_counts: BTreeMap<DiskKey, u64>,
     probe_cpu_percent: u32,
     copy_scheduler: CopyScheduler,
+    held_copies: HeldCopies,
     connection_sources: FxHashMap<ConnectionId, NodeId>,
     /// Replicas that failed before they were assigned.
     failed_replicas: FxHashSet<ReplicaId>,
@@ -74,6 +77,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             probed_request_counts: BTreeMap::new(),
             probe_cpu_percent: 0,
             copy_scheduler: CopyScheduler::default(),
+            held_copies: HeldCopies::default(),
             connection_sources: FxHashMap::default(),
             failed_replicas: FxHashSet::default(),
             pending_deletions: Vec::new(),
@@ -134,7 +138,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.next_tick
+        self.next_tick.into_iter().chain(self.context.credits.egress.get_next_deadline()).min()
     }
 
     /// Calls `action` with the volume, if it is here, and has `process` act on the result.

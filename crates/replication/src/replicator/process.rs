@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_storage::{LogIndex, ReplicaStore, StoreEvent};
+use voldrain_types::health::HealthSample;
 use voldrain_types::{ReplicaId, Timestamp, VolumeId};
 
 use super::Replicator;
 use crate::context::Context;
-use crate::flow::Direction;
 use crate::link_silence::{INSPECTION_DELAY, LinkSilence};
 use crate::message::{Revocation, ScanReply};
 use crate::target::{Target, TargetEnv};
@@ -42,6 +42,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.process_store_events();
         self.process_local_messages();
         if let Some(due_at) = self.next_tick.take_if(|due_at| *due_at <= now) {
+            self.context.credits.egress.record_pause(now, now - due_at);
             if now - due_at > TICK_INTERVAL {
                 self.context.waits.add_pause(self.context.node, due_at..now);
                 self.context
@@ -54,10 +55,10 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             }
             self.handle_tick();
         }
+        self.context.credits.egress.advance(now);
         loop {
             self.advance_woken_volumes();
-            self.schedule_waiting_volumes(Direction::Read);
-            self.schedule_waiting_volumes(Direction::Write);
+            self.schedule_waiting_volumes();
             for id in self.copy_scheduler.advance_copies(&mut self.context, &mut self.volumes) {
                 self.wake_volume(id);
             }
@@ -70,6 +71,9 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 break;
             }
         }
+        if self.context.credits.egress.take_due_probe(now) {
+            self.context.links.probe_next_link();
+        }
         self.context.links.send_barriers(now, &mut self.context.outputs);
         if self.context.health_meter.is_sample_due(now) && !self.volumes.is_empty() {
             let Context { store, health_meter, disk_monitors, .. } = &mut self.context;
@@ -79,7 +83,11 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             let disks = disks.into_iter().filter(|disk| is_only_disk || !disk_monitors.is_hung(*disk));
             let sample =
                 health_meter.finish_sample(now, disks.map(|disk| (disk, store.get_disk_activity(disk))));
-            self.context.outputs.push_back(Output::HealthSample(sample));
+            self.context.outputs.push_back(Output::HealthSample(HealthSample {
+                common_round_trip_us: self.context.links.round_trips.get_common_peak(now).as_micros() as u32,
+                is_egress_limited: std::mem::take(&mut self.context.credits.egress.has_refused),
+                ..sample
+            }));
         }
         self.context.grants.send_changes(
             now,
@@ -158,8 +166,10 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                             source_positions: state.source_positions.clone(),
                         });
                     });
-                    self.context
-                        .send_reply(scan.connection, Reply::Scan { tag: scan.request_tag, result: reply });
+                    self.send_scan_reply(
+                        scan.connection,
+                        Reply::Scan { tag: scan.request_tag, result: reply },
+                    );
                 }
                 StoreEvent::BlocksUnreadable { replica, volume, blocks } => {
                     self.with_volume(volume, |volume, _| {
@@ -219,6 +229,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
 
     fn handle_tick(&mut self) {
         let (running_time, context) = (self.context.get_age(Timestamp::ZERO), &mut self.context);
+        context.links.round_trips.update_common_peak(context.now);
         context.disk_monitors.update(&context.config, context.now, running_time, &context.store);
         for id in std::mem::take(&mut self.ticking_volumes) {
             let Some(volume) = self.volumes.get_mut(&id) else { continue };
@@ -254,12 +265,13 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         let is_overdue = |sent_at: Timestamp, timeout| now > sent_at.max(resumed_at) + timeout;
         let mut expired_links = self.context.links.handle_tick(
             now,
-            |sent_at| is_overdue(sent_at, timeout),
+            |sent_at, extension| is_overdue(sent_at, timeout + extension),
             &mut self.context.outputs,
         );
         let overdue_scans = self.context.requested_scans.values().filter(|scan| {
-            let last_reply_at = scan.link.map(|key| self.context.links.get_last_reply_time(key));
-            is_overdue(scan.sent_at.max(last_reply_at.unwrap_or_default()), timeout * SCAN_TIMEOUT_FACTOR)
+            let (Some(key), links) = (scan.link, &self.context.links) else { return false };
+            let timeout = timeout + links.round_trips.get_timeout_extension(now, key.node);
+            is_overdue(scan.sent_at.max(links.get_last_reply_time(key)), timeout * SCAN_TIMEOUT_FACTOR)
         });
         expired_links.extend(overdue_scans.filter_map(|scan| scan.link));
         for key in expired_links {
@@ -275,8 +287,9 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         };
         // The time since the last acknowledgement includes any in which the link was idle.
         let duration = silence.duration.min(self.context.get_age(start));
+        let (links, silence) = (&mut self.context.links, LinkSilence { duration, ..silence });
         let deadline =
-            self.context.links.silences.record_silence(now, key, LinkSilence { duration, ..silence });
+            links.silences.record_silence(now, key, silence, links.round_trips.get_peak(now, key.node));
         let Some(deadline) = deadline else { return };
         let has_probes = self.context.links.probe_all_links(now);
         self.schedule_tick(if has_probes { now } else { deadline }.max(now + Duration::from_millis(1)));

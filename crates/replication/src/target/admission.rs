@@ -9,14 +9,9 @@ use voldrain_types::{HostError, HostId, HostRequest, PathState, Timestamp};
 
 use super::member::MemberState;
 use super::{Admission, Stage, Target, TargetEnv};
-use crate::flow::{Class, Direction, Intensity, Resource, Turn, TurnOutcome, Usage};
+use crate::flow::{Class, Credits, Direction, Intensity, Resource, Turn, TurnOutcome, Usage};
+use crate::replicator::MAX_OVERTAKE_DURATION;
 
-/// What a volume may send in one turn. It always finishes a write that it has begun.
-pub(super) const QUANTUM_BYTES: usize = 64 << 10;
-
-/// How long a waiting volume is overtaken by those with less usage. Usage decays, so without this limit a large
-/// request would never rank below many volumes that each get little.
-const MAX_OVERTAKE_DURATION: Duration = Duration::from_millis(250);
 /// An entry that takes longer limits the depth of the volume's log.
 const MAX_LOG_LATENCY: Duration = Duration::from_secs(2);
 const FIRST_BURST_DEPTH: usize = 4;
@@ -39,6 +34,15 @@ pub(super) struct Flow {
 impl Flow {
     fn get_wait_start(&self, now: Timestamp) -> Timestamp {
         self.waiting_since.unwrap_or(now).max(self.usage.served_at)
+    }
+
+    /// Returns whether the egress window takes the next request.
+    pub fn pass_egress(&mut self, credits: &mut Credits) -> bool {
+        let is_admitted = credits.egress.admit_request();
+        if !is_admitted {
+            self.blocking_resource = Some(Resource::Egress);
+        }
+        is_admitted
     }
 
     /// Every window refuses a heavy request that is out of turn, so that refusal does not show a full one.
@@ -70,13 +74,18 @@ impl Target {
 
     /// Returns the volume's position in the order of service, lowest first.
     ///
-    /// Volumes that have not been served for `MAX_OVERTAKE_DURATION` come first, longest wait first. The others
+    /// Volumes that have not been served for `max_overtake_duration` come first, longest wait first. The others
     /// follow by the usage that they will have after their next request.
-    pub fn get_rank(&self, direction: Direction, now: Timestamp) -> (Timestamp, u64) {
+    pub fn get_rank(
+        &self,
+        direction: Direction,
+        now: Timestamp,
+        max_overtake_duration: Duration,
+    ) -> (Timestamp, u64) {
         let flow = &self.flows[direction as usize];
         let wait_start = flow.get_wait_start(now);
         let usage_bytes = flow.usage.get_bytes(now) + self.queues.get_next_length(direction);
-        (now.min(wait_start + MAX_OVERTAKE_DURATION), usage_bytes)
+        (now.min(wait_start + max_overtake_duration), usage_bytes)
     }
 
     /// Whether the volume has no whole write in flight, and has waited long for windows that all make progress.
@@ -123,7 +132,7 @@ impl Target {
         }
     }
 
-    /// Sends what the windows allow, up to `QUANTUM_BYTES`. The caller keeps the volume listed unless it has finished.
+    /// Sends what the windows allow, up to its quantum. The caller keeps the volume listed unless it has finished.
     pub fn take_turn(&mut self, env: &mut TargetEnv, direction: Direction, turn: Turn) -> TurnOutcome {
         let outcome = self.send_requests(env, direction, turn);
         let flow = &mut self.flows[direction as usize];
@@ -206,7 +215,8 @@ impl Target {
     /// Applies the hold limit and the request timeout. Returns whether any request remains.
     pub(super) fn check_request_timeouts(&mut self, env: &mut TargetEnv) -> bool {
         let (now, config) = (env.context.now, &env.context.config);
-        let (hold_limit, request_timeout) = (config.hold_limit, config.request_timeout);
+        let hold_limit = config.hold_limit + self.get_timeout_extension(env.context);
+        let request_timeout = config.request_timeout;
         for request in self.rate_limiter.take_overdue_requests(now, config.max_rate_limit_delay) {
             env.context.statistics.rate_limit_overrun_count += 1;
             self.queue_request(env, request);

@@ -88,6 +88,18 @@ impl Target {
         }
     }
 
+    /// Returns what the round trips to its members add to each of the volume's timeouts.
+    pub(super) fn get_timeout_extension(&self, context: &Context) -> Duration {
+        let keys = self.members.iter().filter_map(|member| member.link);
+        let extensions =
+            keys.map(|key| context.links.round_trips.get_timeout_extension(context.now, key.node));
+        extensions.max().unwrap_or_default()
+    }
+
+    fn get_member_timeout(&self, context: &Context) -> Duration {
+        context.config.member_timeout + self.get_timeout_extension(context)
+    }
+
     /// Returns the last time at which every awaited member was making progress, if the log can commit.
     pub(super) fn get_member_progress_time(&self, env: &TargetEnv) -> Option<Timestamp> {
         let (context, demand) = (&*env.context, self.get_demand());
@@ -110,7 +122,7 @@ impl Target {
 
     /// Whether another member's disk has worked during `stall`. If that is unknown, starts to find out.
     fn is_stall_isolated(&mut self, env: &mut TargetEnv, stall: Stall) -> bool {
-        let (timeout, demand) = (env.context.config.member_timeout, self.get_demand());
+        let (timeout, demand) = (self.get_member_timeout(env.context), self.get_demand());
         let mut is_probe_needed = false;
         for other in self.members.iter().filter(|other| !other.is_closed()) {
             match other.get_stall(env.context, demand) {
@@ -126,7 +138,7 @@ impl Target {
 
     /// Applies the member timeout. Returns whether any request is outstanding.
     pub(super) fn check_member_timeouts(&mut self, env: &mut TargetEnv) -> bool {
-        let (timeout, demand) = (env.context.config.member_timeout, self.get_demand());
+        let (timeout, demand) = (self.get_member_timeout(env.context), self.get_demand());
         self.members.iter_mut().for_each(|member| member.probe_link(env, demand));
         let is_shared_stall = self.members.iter().all(|member| {
             member.get_stall(env.context, demand).is_some_and(|stall| stall.duration > timeout / 3)
@@ -136,7 +148,8 @@ impl Target {
         }
         // Disks that have stalled together do not recover at the same instant.
         self.shared_stall_at.take_if(|time| env.context.get_age(*time) > timeout);
-        let link_timeout = if is_shared_stall { timeout * SHARED_STALL_FACTOR } else { timeout };
+        let shared_stall_timeout = timeout.max(env.context.config.member_timeout * SHARED_STALL_FACTOR);
+        let link_timeout = if is_shared_stall { shared_stall_timeout } else { timeout };
         let mut is_waiting = false;
         for index in 0..self.members.len() {
             let stall = self.members[index].get_stall(env.context, demand);
@@ -197,7 +210,7 @@ impl Target {
         let awaited_resources =
             self.members.iter().filter(|other| other.is_awaited()).map(MemberState::get_resource);
         member.is_late_without_load
-            && is_late(member, config.member_timeout)
+            && is_late(member, self.get_member_timeout(context))
             && self.shared_stall_at.is_none()
             && self.members.iter().filter(|member| is_late(member, config.slow_latency)).count() == 1
             && self.are_others_faster(index, config.slow_latency)
@@ -212,8 +225,10 @@ impl Target {
             return;
         }
         let awaited_members = self.members.iter().filter(|member| member.is_awaited());
+        // On a congested network, another link's queue is no sign of a slow member.
+        let common_round_trip = context.links.round_trips.get_common_peak(context.now);
         let awaited_latency =
-            awaited_members.clone().map(|member| member.latency.peak).max().unwrap_or_default();
+            awaited_members.clone().map(|member| member.latency.peak).fold(common_round_trip, Duration::max);
         let usable_members =
             awaited_members.filter(|member| member.failure.is_none() && member.is_complete());
         let min_copies = usize::from(self.record.min_copies);

@@ -220,7 +220,9 @@ impl MemberState {
         if let Some(key) = self.link.filter(|key| !context.links.is_up(*key)) {
             context.links.open(context.now, key, &mut context.outputs);
             if context.links.has_failed(key)
-                || context.get_age(self.changed_at) > context.config.member_timeout
+                || context.get_age(self.changed_at)
+                    > context.config.member_timeout
+                        + context.links.round_trips.get_timeout_extension(context.now, node)
             {
                 self.failure = Some(FailureReason::Unreachable);
             }

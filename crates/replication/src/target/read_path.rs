@@ -10,7 +10,6 @@ use voldrain_storage::WeakBlock;
 use voldrain_types::quorum::find_common_position;
 use voldrain_types::{HostError, HostId, Timestamp};
 
-use super::admission::QUANTUM_BYTES;
 use super::host_io::{BLOCK_BYTES, RequestTimes, get_covering_blocks};
 use super::{Target, TargetEnv};
 use crate::Safeguard;
@@ -310,7 +309,7 @@ impl Target {
         let resource = env.get_read_resource();
         let (context, flow) = (&mut *env.context, &mut self.flows[Direction::Read as usize]);
         let now = context.now;
-        let quantum_end = flow.usage.get_bytes(now) + QUANTUM_BYTES as u64;
+        let quantum_end = flow.usage.get_bytes(now) + context.credits.get_quantum_bytes();
         let length_bytes = self.queues.get_next_length(Direction::Read) as usize;
         let class = flow.intensity.classify_request(
             &context.config,
@@ -326,6 +325,9 @@ impl Target {
             // The quantum matters only beside other volumes, and each turn scans the queue from its start.
             if flow.waiting_since.is_some() && flow.usage.get_bytes(now) >= quantum_end {
                 return TurnOutcome::Yielded;
+            }
+            if !flow.pass_egress(&mut context.credits) {
+                return TurnOutcome::Blocked;
             }
             let class = context.credits.get_window(resource).find_room(class, turn);
             let Some(class) = class else {

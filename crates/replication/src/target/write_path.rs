@@ -11,7 +11,6 @@ use voldrain_storage::Operation;
 use voldrain_types::quorum::find_common_position;
 use voldrain_types::{HostError, HostId, SequenceNumber, Timestamp};
 
-use super::admission::QUANTUM_BYTES;
 use super::host_io::{BLOCK_BYTES, RequestTimes, get_covering_blocks};
 use super::member::MemberState;
 use super::read_path::ReadPurpose;
@@ -178,7 +177,7 @@ impl Target {
             self.queues.writes.queued_writes.len() + self.log.entries.len(),
         );
         let class = flow.intensity.classify_request(&env.context.config, now, length_bytes as usize, depth);
-        let quantum_end = flow.usage.get_bytes(now) + QUANTUM_BYTES as u64;
+        let quantum_end = flow.usage.get_bytes(now) + env.context.credits.get_quantum_bytes();
         // An epoch serves nothing until its members have the whole log.
         let resend_class = if self.activation.duration.is_none() { Class::Starved } else { class };
         let mut is_resend_blocked = false;
@@ -225,6 +224,11 @@ impl Target {
             }
             let is_starved = self.is_starved(env);
             let class = if is_starved { Class::Starved } else { class };
+            if self.members.iter().any(|member| member.link.is_some())
+                && !self.flows[Direction::Write as usize].pass_egress(&mut env.context.credits)
+            {
+                return TurnOutcome::Blocked;
+            }
             let mut max_bytes = usize::MAX;
             for member in self.members.iter().filter(|member| member.is_streaming()) {
                 if !member.needs_credit(env.context, class) {

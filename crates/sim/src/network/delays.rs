@@ -58,3 +58,20 @@ impl InterfaceBandwidth {
         end
     }
 }
+
+/// The outbound queue of a machine. All its connections share it in the order of their packets.
+pub(crate) struct EgressQueue {
+    pub bytes_per_second: u64,
+    /// When everything that is queued has been sent.
+    pub idle_at: Timestamp,
+    pub max_delay: Duration,
+}
+
+impl EgressQueue {
+    /// Returns when a packet of `size_bytes` that is queued at `now` has been sent.
+    pub fn reserve(&mut self, now: Timestamp, size_bytes: usize) -> Timestamp {
+        self.idle_at = self.idle_at.max(now) + get_transfer_time(size_bytes, self.bytes_per_second);
+        self.max_delay = self.max_delay.max(self.idle_at - now);
+        self.idle_at
+    }
+}

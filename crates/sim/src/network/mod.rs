@@ -18,7 +18,7 @@ use voldrain_storage::Extent;
 use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
 
-use self::delays::{InterfaceBandwidth, PacketLoss, RETRANSMISSION_TIMEOUT};
+use self::delays::{EgressQueue, InterfaceBandwidth, PacketLoss, RETRANSMISSION_TIMEOUT};
 
 const HEADER_BYTES: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -92,6 +92,10 @@ struct End {
     packets: VecDeque<(Timestamp, Packet)>,
     /// This end is paused by a fault until then.
     held_until: Timestamp,
+    /// Since when the first of `packets` has been the first.
+    wait_start: Timestamp,
+    /// How long the previous one was. It stands for the sender's estimate of the round trip.
+    previous_wait: Duration,
 }
 
 pub struct Network {
@@ -108,6 +112,7 @@ pub struct Network {
     pub listening_machines: BTreeSet<Machine>,
     /// The outbound and the inbound direction of each machine whose bandwidth is finite.
     pub(crate) interfaces: BTreeMap<Machine, [InterfaceBandwidth; 2]>,
+    pub(crate) egress_queues: BTreeMap<Machine, EgressQueue>,
     pub(crate) loss: PacketLoss,
     ends: BTreeMap<Socket, End>,
     arrivals: BTreeSet<(Timestamp, Socket)>,
@@ -126,6 +131,7 @@ impl Network {
             silent_machines: BTreeSet::new(),
             listening_machines: BTreeSet::new(),
             interfaces: BTreeMap::new(),
+            egress_queues: BTreeMap::new(),
             loss: Default::default(),
             ends: BTreeMap::new(),
             arrivals: BTreeSet::new(),
@@ -147,6 +153,8 @@ impl Network {
                     is_open,
                     packets: VecDeque::new(),
                     held_until: self.now,
+                    wait_start: self.now,
+                    previous_wait: Duration::ZERO,
                 },
             );
         }
@@ -266,7 +274,8 @@ impl Network {
 
     /// Returns when the interfaces of both machines have transferred a packet of `size_bytes` to `socket`.
     fn reserve_bandwidth(&mut self, socket: Socket, size_bytes: usize) -> Timestamp {
-        let mut transferred_at = self.now;
+        let queue = self.find_peer_machine(socket).and_then(|source| self.egress_queues.get_mut(&source));
+        let mut transferred_at = queue.map_or(self.now, |queue| queue.reserve(self.now, size_bytes));
         for (direction, end) in [socket.get_peer(), socket].iter().enumerate() {
             if let Some(interface) = self.ends.get(end).and_then(|end| self.interfaces.get_mut(&end.machine))
             {
@@ -295,6 +304,7 @@ impl Network {
             end.packets.back().map_or(Timestamp::ZERO, |(time, _)| *time).max(transferred_at + delay);
         end.packets.push_back((arrival, packet));
         if end.packets.len() == 1 {
+            end.wait_start = self.now;
             self.arrivals.insert((arrival, socket));
         }
     }
@@ -304,13 +314,23 @@ impl Network {
     }
 
     /// Returns what the kernel would know about `socket`, if a packet from it or to it is overdue. A held packet to
-    /// it stands for the acknowledgements that are held with it.
+    /// it stands for the acknowledgements that are held with it. A packet in an `EgressQueue` counts as lost.
     pub fn find_silence(&self, socket: Socket) -> Option<LinkSilence> {
-        let arrivals =
-            [socket, socket.get_peer()].map(|socket| Some(self.ends.get(&socket)?.packets.front()?.0));
-        let duration = self.now.checked_sub(arrivals.into_iter().flatten().min()?)?;
-        let timeout_count = (duration.as_millis() / RETRANSMISSION_TIMEOUT.as_millis() + 1).ilog2() as u8;
-        (timeout_count > 0).then_some(LinkSilence { duration, timeout_count })
+        let find_silence = |socket: Socket| {
+            let end = self.ends.get(&socket)?;
+            let arrival = end.packets.front()?.0;
+            let (start, timeout) = match self.egress_queues.contains_key(&self.find_peer_machine(socket)?) {
+                true => (end.wait_start, end.previous_wait.max(RETRANSMISSION_TIMEOUT)),
+                false => (arrival, RETRANSMISSION_TIMEOUT),
+            };
+            let duration = self.now.checked_sub(start)?;
+            let timeout_count = (duration.as_millis() / timeout.as_millis() + 1).ilog2() as u8;
+            (timeout_count > 0).then_some(LinkSilence { duration, timeout_count })
+        };
+        [socket, socket.get_peer()]
+            .into_iter()
+            .filter_map(find_silence)
+            .max_by_key(|silence| silence.duration)
     }
 
     /// Takes the earliest arrival. Returns the packet, unless it was held or refused.
@@ -336,6 +356,7 @@ impl Network {
             };
         }
         let (_, packet) = end.packets.pop_front()?;
+        end.previous_wait = self.now - std::mem::replace(&mut end.wait_start, self.now);
         if let Some((arrival, _)) = end.packets.front() {
             self.arrivals.insert((self.now.max(*arrival), socket));
         }

@@ -75,7 +75,9 @@ impl NodeProcess {
         let run = RunId(environment.random.random());
         let default_window_bytes = if has_tight_limits(environment) { 16 << 10 } else { 256 << 10 };
         let shard_count = environment.settings.shard_count;
+        let node_egress = voldrain_replication::NodeEgress::new(shard_count);
         let build_config = |shard_index| ReplicationConfig {
+            node_egress: node_egress.clone(),
             window_entry_count: environment.settings.window_entry_count,
             min_window_bytes: environment.settings.min_window_bytes.unwrap_or(default_window_bytes),
             copy_bytes: 16 << 10,

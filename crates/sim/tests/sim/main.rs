@@ -3,6 +3,7 @@
 mod backfill;
 mod bad_sectors;
 mod cold_starts;
+mod congestion;
 mod disk_loss;
 mod forks;
 mod gray_failures;

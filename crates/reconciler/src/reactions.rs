@@ -1,0 +1,86 @@
+//! The rule for every automatic reaction to a node that still runs: a drop, a move, a failover, a delta or a rebuild.
+//!
+//! Each adds load, so one that overload has caused must not cause the next. A reaction needs three things:
+//! - Evidence that stands out from the fleet. `state/network.rs` extends the timeouts, and `failed_links.rs` and
+//!   `degradation/` compare a node with the others.
+//! - A destination that is doing better, if the volume can serve where it is.
+//! - Room in a budget for the whole fleet.
+//!
+//! An offline node, a restart and a failed or hung disk are facts and not suspicions, so they need none of these. Nor
+//! does a volume that has stopped serving wait for the budget. See journal/bounded-reactions.md.
+
+use std::time::Duration;
+
+use voldrain_types::{NodeId, TargetPhase, Timestamp};
+
+use crate::state::{ClusterState, Volume};
+
+/// The budget covers one faulty node in this many, rounded up.
+const NODES_PER_FAULT: usize = 100;
+/// A degraded node costs a drop for each replica and a move for each target, and may have twice the mean of both.
+const REACTIONS_PER_REPLICA: usize = 3;
+const MIN_REACTION_COUNT: usize = 64;
+/// An empty budget is full again after this time.
+const REFILL_TIME: Duration = Duration::from_secs(60);
+/// A volume that has found no room asks again after this time.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A token bucket, kept as the time at which it is full again.
+#[derive(Default)]
+pub(crate) struct ReactionBudget {
+    full_at: Timestamp,
+    /// The refill time of one reaction.
+    reaction_cost: Duration,
+}
+
+impl ReactionBudget {
+    pub fn is_exhausted(&self, now: Timestamp) -> bool {
+        self.full_at >= now + REFILL_TIME
+    }
+
+    /// Reactions that did not have to wait count too, but leave no debt.
+    pub fn charge_reactions(&mut self, now: Timestamp, count: u32) {
+        let full_at = self.full_at.max(now) + self.reaction_cost * count;
+        self.full_at = full_at.min(now + REFILL_TIME + self.reaction_cost);
+    }
+}
+
+/// Updates what the rule compares with, from the present fleet.
+pub fn update_fleet_limits(cluster: &mut ClusterState) {
+    let (now, nodes) = (cluster.now, &cluster.nodes);
+    cluster.network.update_fleet(now, |id| nodes.contains_key(&id));
+    let replica_count: usize = nodes.values().map(|node| node.index.volumes.len()).sum();
+    let count_per_fault = REACTIONS_PER_REPLICA * replica_count / nodes.len().max(1);
+    let reaction_count = (count_per_fault * nodes.len().div_ceil(NODES_PER_FAULT)).max(MIN_REACTION_COUNT);
+    cluster.reaction_budget.reaction_cost = REFILL_TIME / reaction_count as u32;
+}
+
+/// Whether the volume's target answers requests, however slowly.
+pub fn is_volume_serving(volume: &Volume) -> bool {
+    volume.get_epoch_status().is_some_and(|status| status.phase == TargetPhase::Serving && !status.is_stalled)
+}
+
+/// Whether the budget allows a reaction for `volume` now.
+pub fn has_reaction_budget(cluster: &ClusterState, volume: &Volume) -> bool {
+    !cluster.reaction_budget.is_exhausted(cluster.now) || !is_volume_serving(volume)
+}
+
+/// Whether `id` can take a target that could also stay where it is. A drain would have to move it again, and a
+/// congested node would only serve it as slowly.
+pub fn is_better_destination(cluster: &ClusterState, id: NodeId) -> bool {
+    !cluster.nodes[&id].is_draining() && !cluster.network.is_node_congested(cluster.now, id)
+}
+
+/// Returns the warnings of `status` about congestion and the budget.
+pub fn list_overload_warnings(cluster: &ClusterState) -> Vec<String> {
+    let is_congested = |id: &NodeId| cluster.network.is_node_congested(cluster.now, *id);
+    let congested_nodes = || cluster.index.node_ids.iter().copied().filter(is_congested);
+    let congestion = congested_nodes().next().map(|_| {
+        let names = cluster.abbreviate_node_names(congested_nodes());
+        format!("the network or the CPU of {names} is saturated, so busy volumes there are slowed down")
+    });
+    let budget = cluster.reaction_budget.is_exhausted(cluster.now.saturating_sub(RETRY_INTERVAL)).then(|| {
+        "many running nodes are suspected at once, so volumes that still serve wait before they leave them".to_owned()
+    });
+    congestion.into_iter().chain(budget).collect()
+}

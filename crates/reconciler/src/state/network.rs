@@ -1,0 +1,77 @@
+//! The delays that running nodes show, against which the evidence of a failure is weighed.
+//!
+//! Only heartbeats and replies that have arrived count. So a dead node or rack raises no timeout, and congestion or a
+//! shortage of CPU raises them before they expire.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use voldrain_types::control::NodeStatistics;
+use voldrain_types::{NodeId, RecentDelay, Timestamp, find_common_value};
+
+/// A timeout is at least this multiple of the delay.
+const TIMEOUT_FACTOR: u32 = 8;
+const MAX_DELAY: Duration = Duration::from_secs(1);
+/// A node counts as congested for this long after a volume has waited for its egress window.
+const CONGESTION_DURATION: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+struct NodeConditions {
+    /// Between the node and many of its peers.
+    round_trip: RecentDelay,
+    heartbeat_lateness: RecentDelay,
+    congested_until: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct NetworkConditions {
+    nodes: FxHashMap<NodeId, NodeConditions>,
+    common_delay: RecentDelay,
+    /// Until then congestion is common in the fleet.
+    fleet_congested_until: Timestamp,
+}
+
+impl NetworkConditions {
+    pub fn record_statistics(&mut self, now: Timestamp, id: NodeId, statistics: &NodeStatistics) {
+        let node = self.nodes.entry(id).or_default();
+        for sample in &statistics.health_samples {
+            node.round_trip.record_delay(now, Duration::from_micros(sample.common_round_trip_us.into()));
+            if sample.is_egress_limited {
+                node.congested_until = now + CONGESTION_DURATION;
+            }
+        }
+    }
+
+    pub fn record_heartbeat_lateness(&mut self, now: Timestamp, id: NodeId, lateness: Duration) {
+        self.nodes.entry(id).or_default().heartbeat_lateness.record_delay(now, lateness);
+    }
+
+    /// Compares the nodes for which `is_known` holds, and forgets the others.
+    pub fn update_fleet(&mut self, now: Timestamp, is_known: impl Fn(NodeId) -> bool) {
+        self.nodes.retain(|id, _| is_known(*id));
+        let get_delay = |node: &NodeConditions| {
+            node.round_trip.get_delay(now).max(node.heartbeat_lateness.get_delay(now))
+        };
+        self.common_delay = RecentDelay::new(now, find_common_value(self.nodes.values().map(get_delay)));
+        self.fleet_congested_until = find_common_value(self.nodes.values().map(|node| node.congested_until));
+    }
+
+    /// Returns the recent peak of the delay that is common in the fleet, or else on the links of one of `nodes`.
+    pub fn get_delay(&self, now: Timestamp, nodes: &[NodeId]) -> Duration {
+        let delays = nodes.iter().filter_map(|id| Some(self.nodes.get(id)?.round_trip.get_delay(now)));
+        delays.fold(self.common_delay.get_delay(now), Duration::max).min(MAX_DELAY)
+    }
+
+    /// Returns `timeout`, or a longer one if messages of `nodes` are that slow.
+    pub fn extend_timeout(&self, now: Timestamp, nodes: &[NodeId], timeout: Duration) -> Duration {
+        timeout.max(self.get_delay(now, nodes) * TIMEOUT_FACTOR)
+    }
+
+    pub fn is_node_congested(&self, now: Timestamp, id: NodeId) -> bool {
+        self.nodes.get(&id).is_some_and(|node| now < node.congested_until)
+    }
+
+    pub fn is_fleet_congested(&self, now: Timestamp) -> bool {
+        now < self.fleet_congested_until
+    }
+}

@@ -1,0 +1,166 @@
+//! A congested network slows the fleet and changes no membership, and a real failure during it is still handled.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use voldrain_api::NodeState;
+use voldrain_history::Operation;
+use voldrain_sim::{Machine, Settings, VolumeShape, World};
+
+use crate::gray_failures::MILLISECOND;
+use crate::script::*;
+
+const SEED_COUNT: u64 = 2;
+const NODE_COUNT: usize = 8;
+const VOLUME_COUNT: usize = 32;
+/// Each node's volumes need 600 KiB/s: 50 reads and 50 writes of 4 KiB a second, and a write is sent twice.
+const BYTES_PER_SECOND: u64 = 300 << 10;
+const REQUEST_INTERVAL: Duration = Duration::from_micros(1250);
+const MAX_REQUESTS_IN_FLIGHT: usize = 512;
+
+/// Runs `script` on a loaded fleet, with one shard a node and with three.
+fn check_loaded_fleet(script: impl Fn(&mut World) -> Outcome) {
+    voldrain_sim::init_logging();
+    let run_seed = |seed| {
+        let mut world = World::new(Settings {
+            node_count: NODE_COUNT,
+            failure_domain_count: NODE_COUNT,
+            shard_count: [1, 3][seed as usize % 2],
+            // The smallest window is scaled down like the bandwidth.
+            min_window_bytes: Some(32 << 10),
+            ..create_settings(seed)
+        });
+        let shapes = (0..VOLUME_COUNT).map(|index| {
+            let round = index / NODE_COUNT;
+            let nodes = [0, 1 + round, 2 + round + round % 2].map(|offset| (index + offset) % NODE_COUNT);
+            VolumeShape { hosts: vec![0], ..create_shape(&nodes) }
+        });
+        world.create_volumes(&Vec::from_iter(shapes))?;
+        world.run_for(seconds(2))?;
+        offer_load(&mut world, 2)?;
+        script(&mut world)?;
+        limit_nodes(&mut world, 0..NODE_COUNT, None);
+        world.wait_for_idle_hosts()?;
+        world.check_no_error_within(seconds(15))?;
+        world.check_recovery()
+    };
+    (0..SEED_COUNT).for_each(|seed| run_seed(seed).unwrap_or_else(|failure| panic!("{failure}")));
+}
+
+fn limit_nodes(world: &mut World, nodes: Range<usize>, bytes_per_second: Option<u64>) {
+    nodes.for_each(|node| world.set_egress_bandwidth(node, bytes_per_second));
+}
+
+/// Offers 800 requests a second to the volumes in turn. Returns how many the host had room for.
+fn offer_load(world: &mut World, second_count: u64) -> Result<u64, voldrain_sim::Failure> {
+    let mut request_count = 0;
+    for step in 0..second_count as usize * 800 {
+        let (volume, round) = (step % VOLUME_COUNT, step / VOLUME_COUNT);
+        let operation = if (round + volume / 2) % 2 == 0 { Operation::Write } else { Operation::Read };
+        if world.count_requests_in_flight(0) < MAX_REQUESTS_IN_FLIGHT {
+            world.submit_request(0, volume, operation, round as u64 % BLOCK_COUNT);
+            request_count += 1;
+        }
+        world.run_for(REQUEST_INTERVAL)?;
+    }
+    Ok(request_count)
+}
+
+fn check_no_reaction(world: &World) -> Outcome {
+    assert_eq!((world.get_coverage().switchover_count, world.list_degraded_nodes().len()), (0, 0));
+    world.check_no_failure_handling()
+}
+
+#[test]
+fn congestion_on_all_nodes_keeps_queues_short_and_links_full() {
+    check_loaded_fleet(|world| {
+        limit_nodes(world, 0..NODE_COUNT, Some(BYTES_PER_SECOND));
+        offer_load(world, 4)?;
+        world.take_max_queue_delay();
+        let request_count = offer_load(world, 8)?;
+        let (queue_delay, warnings) = (world.take_max_queue_delay(), world.list_warnings());
+        assert!(queue_delay < MILLISECOND * 350, "a packet was queued for {queue_delay:?}");
+        assert!(request_count >= 8 * 400 * 80 / 100, "{request_count} requests in 8 s");
+        assert!(warnings.iter().any(|warning| warning.contains("is saturated")), "{warnings:?}");
+        check_no_reaction(world)?;
+        limit_nodes(world, 0..NODE_COUNT, None);
+        offer_load(world, 5)?;
+        assert_eq!(world.list_warnings(), [""; 0]);
+        check_no_reaction(world)
+    });
+}
+
+#[test]
+fn congestion_on_some_nodes_causes_no_reaction() {
+    for limited_count in [1, 3] {
+        check_loaded_fleet(|world| {
+            limit_nodes(world, 0..limited_count, Some(BYTES_PER_SECOND));
+            offer_load(world, 10)?;
+            check_no_reaction(world)
+        });
+    }
+}
+
+#[test]
+fn drain_completes_during_congestion() {
+    check_loaded_fleet(|world| {
+        limit_nodes(world, 0..NODE_COUNT, Some(BYTES_PER_SECOND));
+        offer_load(world, 3)?;
+        world.drain(&[0, 1], true)?;
+        offer_load(world, 10)?;
+        assert_eq!([0, 1].map(|node| world.get_drain(node).unwrap().state), [NodeState::Retired; 2]);
+        assert_eq!(world.get_coverage().failover_count, 0);
+        world.uncordon(&[0, 1])?;
+        offer_load(world, 5)?;
+        assert_eq!(world.get_coverage().failover_count, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn power_loss_during_congestion_moves_only_the_targets_of_that_node() {
+    check_loaded_fleet(|world| {
+        limit_nodes(world, 0..NODE_COUNT, Some(BYTES_PER_SECOND));
+        offer_load(world, 4)?;
+        world.cut_power(0);
+        offer_load(world, 3)?;
+        assert_eq!(world.get_coverage().failover_count, (VOLUME_COUNT / NODE_COUNT) as u64);
+        offer_load(world, 5)?;
+        assert_eq!(world.get_coverage().failover_count, (VOLUME_COUNT / NODE_COUNT) as u64);
+        assert_eq!(world.list_degraded_nodes(), [""; 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn cuts_during_congestion_are_avoided_without_a_failover() {
+    for other in [Machine::Node(1), Machine::Host(0)] {
+        check_loaded_fleet(|world| {
+            limit_nodes(world, 0..NODE_COUNT, Some(BYTES_PER_SECOND));
+            offer_load(world, 4)?;
+            world.block_traffic(Machine::Node(0), other);
+            world.block_traffic(other, Machine::Node(0));
+            offer_load(world, 8)?;
+            limit_nodes(world, 0..NODE_COUNT, None);
+            world.wait_for_idle_hosts()?;
+            assert_eq!((world.get_coverage().failover_count, world.list_degraded_nodes().len()), (0, 0));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn backlog_that_outlasts_the_io_timeout_fails_no_request() -> Outcome {
+    let mut world = start_world(Settings { min_window_bytes: Some(32 << 10), ..create_settings(0) })?;
+    world.set_egress_bandwidth(0, Some(BYTES_PER_SECOND));
+    // Two copies of 128 writes of 64 KiB take 55 s.
+    world.set_deep_writes(0, &[0], 128, 16);
+    world.run_for(seconds(1))?;
+    world.set_deep_writes(0, &[], 0, 0);
+    world.run_for(seconds(45))?;
+    assert!(world.count_requests_in_flight(0) > 0);
+    world.run_for(seconds(35))?;
+    assert_eq!(world.count_requests_in_flight(0), 0);
+    world.check_no_error_within(seconds(80))?;
+    check_no_reaction(&world)
+}
