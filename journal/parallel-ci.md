@@ -46,6 +46,7 @@ No threshold, workload, seed or assertion of a fault test changed, and nothing i
 - **Disk.** A rig writes 1.7 GB as it starts, so five rigs are in memory. The one that measures pgbench's gaps stays on the disk, as do all clusters of the Rust tests: tmpfs would replace io_uring with another backend. The build's files are synced before any test starts.
 - **Fixed sleeps.** Those of 11 to 30 s wait out one of the product's own timers, or show that something does not happen. Load cannot make them too short for a correct system, and they now overlap with other tests, so they stay.
 - **Expected failures.** One guest test needed its bug to appear within a sleep of 5 s. It now polls for 60 s.
+- **A real bug.** The only one of 250 `cli` tests that failed under load showed [a comparison that never ends](bugs/failover-during-comparison.md).
 - **Open.** `node_restarts_while_the_secret_is_rotated` lost fio to SIGPIPE once, in an overloaded guest, when `cluster stop` stopped its target's node. The node had probably handed over its target, and so skipped the [wait for its hosts](bugs/sigpipe-at-stop.md), while the guest still used that path. That cause is inferred, and the test is unchanged.
 - **Open.** In one overloaded guest, containerd exceeded its own 10 s limit for handling a container's exit several times, and its backoff delayed the deletion of a pod by six minutes. The cause inside the guest is unknown.
 

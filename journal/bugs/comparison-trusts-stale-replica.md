@@ -16,7 +16,7 @@ A model that rechecked it found that an outdated record, or the adoption of an o
 
 - A regression: members that catch up after the first comparison have gaps, and a second comparison counts those. The volume waits for `recover volume`, which lost nothing in two runs
   (`recheck22-catch-up-gaps-block-comparison`). Counting only lost records should fix it. The count stays, because the silent loss without it was worse.
-  `complete_replica_serves_beside_two_erased_disks_*` is expected to fail.
+  [A later fix](failover-during-comparison.md) avoids the failover that caused the second comparison.
 - The count omits a delta or a rebuilt replica that the restored record lacks, so the stale replica still vouches (`recheck22-replica-replaced-by-delta-vouches`).
   `replica_that_a_delta_replaced_after_the_backup_*` is expected to fail.
 - The wait names only the remedy that loses data (`recheck22-image-wait-names-only-lossy-remedy`). `wait_for_images_beside_a_required_replica_names_their_latest_disks` is expected to fail.

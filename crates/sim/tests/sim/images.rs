@@ -145,9 +145,7 @@ fn replica_that_a_delta_replaced_after_the_backup_does_not_vouch_for_images() {
     assert!(!world.get_volume(0).unwrap().ready, "a replica that a delta has replaced vouches for images");
 }
 
-/// See the known issues in README.md.
 #[test]
-#[should_panic(expected = "the volume waits beside a complete replica")]
 fn complete_replica_serves_beside_two_erased_disks_after_a_restore_of_the_store() {
     for seed in 0..5 {
         let mut world = start_world(create_settings(seed)).unwrap();

@@ -83,6 +83,19 @@ fn volume_with_a_restarted_member_waits_until_each_node_has_reported_or_is_decla
     }
 }
 
+/// Node 0 is the target of a full comparison between three outdated members and three adopted ones.
+#[test]
+fn comparison_ends_although_its_target_and_two_other_members_are_outdated() {
+    check_script(|world| {
+        replace_replicas_after_backup(world)?;
+        cut_power(world, 0..6);
+        (0..6).for_each(|index| world.erase_inventory(index));
+        world.restore_store(Detected);
+        start_nodes(world, 0..6);
+        wait_until_ready(world)
+    });
+}
+
 /// After a backup, `writer` becomes the target, drops the two other members and writes to a delta. Then its
 /// disk returns to the time of the backup. Every node but those two members is left without power.
 fn roll_back_disk_of_only_informed_member(world: &mut World, writer: usize) -> Outcome {
