@@ -139,9 +139,12 @@ fn move_target_from_source(cluster: &mut ClusterState, id: VolumeId) {
     if source.node == volume.get_record().target_node
         && destination.role == Role::InSync
         && !volume.is_move_in_progress()
-        && let Some(node) = choose_stable_destination(cluster, volume)
     {
-        start_move(cluster, id, node, MoveReason::Rebalance);
+        match choose_stable_destination(cluster, volume) {
+            Some(node) => start_move(cluster, id, node, MoveReason::Rebalance),
+            // Nothing marks the volume dirty when a host's report of a silent destination expires.
+            None => cluster.work.set_timer(id, cluster.now + background::RETRY_INTERVAL),
+        }
     }
 }
 

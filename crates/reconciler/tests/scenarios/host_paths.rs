@@ -216,3 +216,23 @@ fn silent_path_report_does_not_undo_a_later_move() {
     model.run_for(5 * SECOND);
     assert_eq!(model.get_volume().target_node, "node-0");
 }
+
+#[test]
+fn move_of_the_target_replica_ends_when_the_silent_path_reports_of_its_destinations_expire() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    model.is_copying_stalled = true;
+    let request = api::MoveReplicaRequest { from: get_name(0), to: Some(get_name(3)) };
+    model.execute(Command::MoveReplica { volume: "volume".into(), request }).unwrap();
+    model.run_for(SECOND);
+    let record = &model.nodes[0].assignments[&VolumeId(1)].record;
+    let member_nodes = record.members.iter().map(|member| member.node);
+    let silent_nodes = member_nodes.filter(|node| *node != record.target_node).collect();
+    let status = HostStatus { host: HostId(1), silent_nodes, ..HostStatus::default() };
+    model.nodes[0].report.get_or_insert_default().hosts.push(status);
+    model.run_for(SECOND);
+    model.resume_copying();
+    model.run_for(5 * SECOND);
+    assert_eq!(model.get_volume().target_node, "node-0");
+    model.wait_until("the source is removed", |model| model.get_role(0).is_none());
+}
