@@ -30,14 +30,25 @@ each restart of its pod, and its upgrades must end unattended. The operator has 
 (`recheck15-rollback-after-lost-runner-never-continues`, found by a model that tested the fix). An outdated one gets another turn or the next rollout
 (`reboot_by_somebody_else_after_the_loss_of_the_runner_does_not_count_as_a_patch`, and the rig's `lost_runner`).
 
-**Open.** Somebody else's orderly reboot within 2 minutes of exit code 255 still counts. The command is an arbitrary shell command, and its exit code
-is the only evidence of its success. A connection that the command's reboot ends, and one that a network fault ends before another reboot, give the same
-exit code and the same messages. Holding every such node unless a `--check` judges it would hold each wave of the runbook's `ssh … systemctl reboot`, which has none and must stay unattended. Only `--check` can add evidence.
-`reboot_by_somebody_else_after_exit_code_255_does_not_count_as_a_patch` is expected to fail.
+**Somebody else's orderly reboot within 2 minutes of exit code 255** counted too. A connection that the command's reboot ends, and one that a
+network fault ends before another reboot, give the same exit code and the same messages. This was first left open, because requiring a
+`--check` would hold the runbook's `ssh … systemctl reboot`. That overlooked what the node knows: its kernel release. The runner now reports
+`command-disconnected`, and the controller counts the restart only with a check or with another release than at the command's start
+(`reboot_by_somebody_else_after_exit_code_255_does_not_count_as_a_patch`).
+
+| Rejected evidence | Why |
+|---|---|
+| A new boot identifier | Somebody else's reboot changes it too |
+| A SIGTERM before the exit code | Somebody else's reboot in mid command gives that order too |
+| A new voldrain release, without `--daemon-only` | A package upgrade restarts the daemon before the command has reached its reboot |
+| The kernel release that other nodes of the rollout got | It says nothing about whether this node's command ran |
+| Running the command again | It need not be idempotent |
+
+A new kernel does not show that the rest of a longer command has run. Only a `--check` can.
 
 **Cost.** A command that reboots its node and exits with another code than 0 or 255, or whose node takes over 2 minutes
 to stop, fails the rollout. So does 255 after `reboot -f`, or after a stop of an older or ephemeral node during an
-unplanned controller outage. Without a `--check`, each command that loses its runner needs `rollout release`.
+unplanned controller outage. Without a `--check`, each command that loses its runner, or that exits with 255 and changes no kernel, needs `rollout release`.
 
 **Tests.** `node_whose_command_failed_is_done_only_after_the_command_has_succeeded`,
 `pause_of_a_failed_rollout_lasts_until_it_is_resumed`, `each_event_in_each_phase_has_the_outcome_of_the_table`.

@@ -40,7 +40,8 @@ define_string_enum! {
         Ready = "ready",
         /// The client has reported `command-started`.
         Executing = "executing",
-        /// The runner that started the command no longer holds the claim, and has reported no result.
+        /// The runner that started the command no longer holds the claim, and has reported no result. So is a
+        /// command that timed out, or that lost its connection and left no evidence of its success.
         /// Ends with the action `retry` or `release`. With a `check_command`, it also ends when the node restarts after SIGTERM.
         Unresolved = "unresolved",
         /// The command succeeded, and the node's process has not restarted yet.
@@ -187,6 +188,10 @@ pub enum RolloutAction {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         runner: Option<String>,
     },
+    /// The command lost its connection, and the node then stopped on SIGTERM. That counts as a success if the rollout has a
+    /// `check_command`, or the node returns with another kernel release (with `daemon_only`, another voldrain release).
+    /// Otherwise the node becomes `unresolved`.
+    CommandDisconnected { node: String, runner: String },
     CommandFailed {
         node: String,
         #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -179,6 +179,7 @@ impl NodeCore {
             secret_keys: Vec::new(),
             identity_key: None,
             was_stop_requested: false,
+            kernel_release: String::new(),
             cluster: self.identity.get_cluster(),
             disks: self.identity.get_claims().expect("no stream opens before the first save").to_vec(),
             has_ephemeral_disks: self.config.has_ephemeral_disks,

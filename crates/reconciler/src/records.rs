@@ -68,6 +68,8 @@ pub struct NodeRecord {
     pub replication_endpoint: Endpoint,
     pub nvme_endpoint: Endpoint,
     pub software_version: String,
+    /// Empty if its release does not report it.
+    pub kernel_release: String,
     pub feature_level: u32,
     pub cordon_labels: BTreeSet<String>,
     pub drain_labels: BTreeMap<String, DrainLabel>,
@@ -154,6 +156,7 @@ impl NodeRecord {
         self.replication_endpoint = hello.replication_endpoint;
         self.nvme_endpoint = hello.nvme_endpoint;
         self.software_version = hello.software_version;
+        self.kernel_release = hello.kernel_release;
         self.feature_level = hello.feature_level;
     }
 }

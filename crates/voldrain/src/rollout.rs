@@ -11,7 +11,8 @@ use crate::rollout_status::print_rollout;
 
 const RUN_HELP: &str = "\
 The command runs under `sh -c`, for all nodes of a wave at once. It must restart the node's daemon,
-and may return before the node is back. It must exit with 0, or with ssh's 255 if the node then stops.
+and may return before the node is back. It must exit with 0. ssh's 255 counts too, if the node then
+stops and either returns with another kernel release or passes --check.
 A rerun repeats a command that failed. It never repeats one whose result is unknown: that node waits
 for `rollout retry` or `rollout release` or, with --check, for an orderly restart and its check.
 

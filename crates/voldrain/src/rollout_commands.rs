@@ -22,6 +22,8 @@ const CHECK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub enum CommandResult {
     Succeeded,
+    /// The connection was lost, and the node then stopped on SIGTERM. The controller judges its restart.
+    Disconnected,
     /// With `restart_deadline` it may be a lost connection, after which the node stops by then.
     Failed {
         message: String,
@@ -91,7 +93,7 @@ pub async fn wait_for_command(child: std::io::Result<Child>, deadline: Instant) 
     }
 }
 
-/// Turns a lost connection into a success if `node` was online before the command, and then stops on SIGTERM. A
+/// Turns exit code 255 into `Disconnected` if `node` was online before the command, and then stops on SIGTERM. A
 /// failure would raise an alert in every wave, and keep the wave's other commands from starting.
 pub async fn resolve_disconnection(client: &Client, node: &Node, result: CommandResult) -> CommandResult {
     let CommandResult::Failed { restart_deadline: Some(deadline), ref message } = result else {
@@ -110,7 +112,7 @@ pub async fn resolve_disconnection(client: &Client, node: &Node, result: Command
         // The controller may reboot with the node, and its outage is no evidence that the node still runs.
         let is_outage = match client.get_node(&node.name).await {
             Ok(current) if current.run_id != node.run_id && !current.stopped_without_notice => {
-                return CommandResult::Succeeded;
+                return CommandResult::Disconnected;
             }
             // A crash in mid command also ends the connection.
             Ok(current) if current.run_id != node.run_id && current.online => {
@@ -122,7 +124,7 @@ pub async fn resolve_disconnection(client: &Client, node: &Node, result: Command
             Ok(current)
                 if !current.online && !current.stopped_without_notice && request_time >= report_deadline =>
             {
-                return CommandResult::Succeeded;
+                return CommandResult::Disconnected;
             }
             Ok(current) => {
                 is_stopped = !current.online;

@@ -65,6 +65,7 @@ pub struct RolloutRunner {
     /// Not checked again until the rollout is resumed.
     failed_checks: BTreeSet<String>,
     timed_out_nodes: BTreeSet<String>,
+    disconnected_nodes: BTreeSet<String>,
     unreported_results: VecDeque<(String, RolloutAction)>,
     /// Nodes with a command that is running or whose result is not recorded yet.
     busy_nodes: BTreeSet<String>,
@@ -123,6 +124,7 @@ impl RolloutRunner {
             failed_checks: BTreeSet::new(),
             commands: JoinSet::new(),
             timed_out_nodes: BTreeSet::new(),
+            disconnected_nodes: BTreeSet::new(),
             unreported_results: VecDeque::new(),
             busy_nodes: BTreeSet::new(),
             announced_nodes: BTreeSet::new(),
@@ -202,6 +204,17 @@ impl RolloutRunner {
                         format_list(&self.timed_out_nodes)
                     )));
                 }
+                let unresolved_nodes = get_rollout_nodes(&self.rollout, RolloutNodePhase::Unresolved);
+                let unproven_nodes =
+                    Vec::from_iter(unresolved_nodes.filter(|node| self.disconnected_nodes.contains(*node)));
+                if !unproven_nodes.is_empty() {
+                    bail!(Incomplete(format!(
+                        "the command exited with 255 on {}, and neither a new release nor a --check shows that \
+                         it caused the restart; a node stays retired until `voldrain rollout retry` or \
+                         `voldrain rollout release`",
+                        format_list(&unproven_nodes)
+                    )));
+                }
                 if self.has_rollout_stopped() {
                     return Ok(());
                 }
@@ -234,6 +247,10 @@ impl RolloutRunner {
         let runner = Some(self.claim.get_id());
         let action = match result {
             CommandResult::Succeeded => RolloutAction::CommandSucceeded { node: node.clone(), runner },
+            CommandResult::Disconnected => {
+                self.disconnected_nodes.insert(node.clone());
+                RolloutAction::CommandDisconnected { node: node.clone(), runner: self.claim.get_id() }
+            }
             CommandResult::Failed { message, .. } => {
                 RolloutAction::CommandFailed { node: node.clone(), runner, message }
             }

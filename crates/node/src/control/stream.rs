@@ -59,6 +59,7 @@ async fn run_stream(
         hello.secret_keys = node.secret_keys.list_keys();
         hello.identity_key = node.identity_key;
         hello.was_stop_requested = node.was_stop_requested;
+        hello.kernel_release = rustix::system::uname().release().to_string_lossy().into_owned();
     }
     stream.send(hello).await?;
     let (mut sink, mut source) = stream.split();

@@ -76,10 +76,12 @@ pub struct RolloutEntry {
     pub is_repeated: bool,
     /// It has restarted, and its catch-up is slow or another label prevents it. Later waves do not wait for it.
     pub is_deferred: bool,
-    /// Its runner has given up the command that is `Started`, so only an operator resolves it.
-    pub has_timed_out: bool,
+    /// The command that is `Started` has timed out, or has lost its connection and left no evidence. Only an operator resolves it.
+    pub is_result_unknown: bool,
     /// Its node has crashed during the command that is `Started` and has no runner, so only an operator resolves it.
     pub has_crashed: bool,
+    /// The node's `get_patched_release` when its command started, until that command has reported success.
+    pub unpatched_release: Option<String>,
 }
 
 impl RolloutEntry {
@@ -92,8 +94,9 @@ impl RolloutEntry {
             intermediate_run: None,
             is_repeated: false,
             is_deferred: false,
-            has_timed_out: false,
+            is_result_unknown: false,
             has_crashed: false,
+            unpatched_release: None,
         }
     }
 
@@ -137,7 +140,7 @@ pub enum RolloutStep {
     Failed {
         run: RunId,
     },
-    /// The command succeeded.
+    /// The command succeeded, or lost its connection if the entry has an `unpatched_release`.
     Restarting {
         run: RunId,
     },
@@ -180,6 +183,11 @@ impl RolloutRecord {
         self.entries.iter().map(|entry| entry.wave).max().unwrap_or(1)
     }
 
+    /// Returns the release of what the command patches on `node`: its daemon with `daemon_only`, and otherwise its kernel.
+    pub(crate) fn get_patched_release<'a>(&self, node: &'a crate::NodeRecord) -> &'a str {
+        if self.settings.daemon_only { &node.software_version } else { &node.kernel_release }
+    }
+
     /// Returns the step that follows a node's restart.
     pub(crate) fn get_step_after_restart(&self) -> RolloutStep {
         if self.settings.check_command.is_some() { RolloutStep::Checking } else { RolloutStep::CatchingUp }
@@ -208,7 +216,7 @@ impl RolloutRecord {
             RolloutStep::Draining => RolloutNodePhase::Draining,
             RolloutStep::Ready => RolloutNodePhase::Ready,
             RolloutStep::Started { runner_id, .. }
-                if runner_id.as_deref() == self.get_runner_id() && !entry.has_timed_out =>
+                if runner_id.as_deref() == self.get_runner_id() && !entry.is_result_unknown =>
             {
                 RolloutNodePhase::Executing
             }

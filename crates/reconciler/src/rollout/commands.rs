@@ -10,6 +10,8 @@ const MAX_MESSAGE_BYTES: usize = 512;
 
 enum CommandOutcome {
     Succeeded,
+    /// It lost its connection, and the node then stopped on SIGTERM.
+    Disconnected,
     Failed(String),
     TimedOut,
     /// The runner never ran the command.
@@ -162,6 +164,13 @@ impl Pass<'_> {
             RolloutAction::CommandSucceeded { node, runner } => {
                 self.record_command_outcome(actor, &mut rollout, &node, runner, CommandOutcome::Succeeded)?
             }
+            RolloutAction::CommandDisconnected { node, runner } => self.record_command_outcome(
+                actor,
+                &mut rollout,
+                &node,
+                Some(runner),
+                CommandOutcome::Disconnected,
+            )?,
             RolloutAction::CommandFailed { node, runner, message } => self.record_command_outcome(
                 actor,
                 &mut rollout,
@@ -252,8 +261,9 @@ impl Pass<'_> {
         self.check_command_may_start(rollout, node)?;
         self.renew_claim();
         if !is_repeated {
-            rollout.entries[index].step =
-                RolloutStep::Started { run: self.cluster.nodes[&node].record.run, runner_id };
+            let record = &self.cluster.nodes[&node].record;
+            rollout.entries[index].unpatched_release = Some(rollout.get_patched_release(record).to_owned());
+            rollout.entries[index].step = RolloutStep::Started { run: record.run, runner_id };
             let runner = rollout.claim.as_ref().map_or("a client", |claim| &claim.description);
             let message = format!("{runner} starts the command of rollout {}", rollout.label);
             self.log(Some(actor), Some(node), message);
@@ -287,7 +297,7 @@ impl Pass<'_> {
                 | RolloutStep::Checking
                 | RolloutStep::CatchingUp
                 | RolloutStep::Done,
-                CommandOutcome::Succeeded,
+                CommandOutcome::Succeeded | CommandOutcome::Disconnected,
             )
             | (RolloutStep::Failed { .. }, CommandOutcome::Failed(_))
             | (
@@ -297,11 +307,14 @@ impl Pass<'_> {
             _ => return self.reject_in_phase(rollout, index),
         };
         match outcome {
-            CommandOutcome::Succeeded => {
+            CommandOutcome::Succeeded | CommandOutcome::Disconnected => {
+                // A controller of release 0.4.0 has recorded no release at the start.
+                entry.unpatched_release = matches!(outcome, CommandOutcome::Disconnected)
+                    .then(|| entry.unpatched_release.take().unwrap_or_default());
                 self.record_intermediate_run(entry);
                 (entry.step, entry.message) = (RolloutStep::Restarting { run }, None);
             }
-            CommandOutcome::TimedOut => entry.has_timed_out = true,
+            CommandOutcome::TimedOut => entry.is_result_unknown = true,
             // A label that an operator has removed meanwhile stays removed, and pauses the rollout.
             CommandOutcome::Cancelled => entry.step = RolloutStep::Draining,
             CommandOutcome::Failed(message) => {

@@ -32,6 +32,7 @@ impl Pass<'_> {
             {
                 let entry = &mut rollout.entries[index];
                 (entry.step, entry.message) = (RolloutStep::Restarting { run: node.record.run }, None);
+                entry.unpatched_release = None;
                 self.retire(entry.node, &rollout.label);
                 if rollout.state == RolloutState::Rebalancing {
                     self.set_rollout_state(None, rollout, RolloutState::Running, None);
@@ -93,7 +94,7 @@ impl Pass<'_> {
         let node = &self.cluster.nodes[&entry.node];
         let has_restarted = node.record.run != entry.intermediate_run.unwrap_or(start_run);
         entry.has_crashed |= has_restarted && node.record.has_previous_run_crashed;
-        if has_restarted && has_check && !entry.has_timed_out && !entry.has_crashed {
+        if has_restarted && has_check && !entry.is_result_unknown && !entry.has_crashed {
             (entry.step, entry.message) = (RolloutStep::Checking, None);
             entry.intermediate_run = Some(node.record.run);
             let message =
@@ -110,17 +111,44 @@ impl Pass<'_> {
 
     fn advance_restart(&mut self, rollout: &mut RolloutRecord, index: usize, start_run: RunId) {
         let step_after_restart = rollout.get_step_after_restart();
+        let missing_evidence = self.describe_missing_evidence(rollout, index);
         let entry = &mut rollout.entries[index];
         let node = &self.cluster.nodes[&entry.node];
         if node.record.run == start_run || node.record.is_shutdown_requested || !node.is_reachable() {
             return self.skip_late_node(rollout, index, NodeCondition::NotRestarted);
         }
         let (timers, condition) = (&mut self.progress.timers, NodeCondition::RestartedDuringCommand);
-        if entry.intermediate_run != Some(node.record.run)
-            || rollout.settings.daemon_only
-            || timers.measure_duration(entry.node, condition, self.cluster.now) >= REBOOT_GRACE_PERIOD
+        if entry.intermediate_run == Some(node.record.run)
+            && !rollout.settings.daemon_only
+            && timers.measure_duration(entry.node, condition, self.cluster.now) < REBOOT_GRACE_PERIOD
         {
-            (entry.step, entry.message) = (step_after_restart, None);
+            return;
+        }
+        entry.message = None;
+        if let Some(cause) = missing_evidence {
+            entry.step = RolloutStep::Started { run: start_run, runner_id: None };
+            entry.is_result_unknown = true;
+            let message =
+                format!("the command of rollout {} lost its connection, and {cause}", rollout.label);
+            self.log(None, Some(entry.node), message);
+        } else {
+            entry.step = step_after_restart;
+        }
+    }
+
+    /// Somebody else may restart a node whose command has lost its connection. Returns why the restart does not
+    /// show that command's success, unless a check will judge it or the node runs another release than before.
+    fn describe_missing_evidence(&self, rollout: &RolloutRecord, index: usize) -> Option<String> {
+        let entry = &rollout.entries[index];
+        let previous =
+            entry.unpatched_release.as_ref().filter(|_| rollout.settings.check_command.is_none())?;
+        let current = rollout.get_patched_release(&self.cluster.nodes[&entry.node].record);
+        let subject = if rollout.settings.daemon_only { "voldrain" } else { "kernel" };
+        if previous.is_empty() {
+            Some(format!("the node's {subject} release before its restart is unknown"))
+        } else {
+            (previous == current)
+                .then(|| format!("the node has restarted with the same {subject} release, {current}"))
         }
     }
 

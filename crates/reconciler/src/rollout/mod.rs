@@ -6,7 +6,8 @@
 //! - No two unfinished rollouts have yet to restart the same node.
 //! - A command's start is committed, under the runner's claim, before the command runs.
 //! - A node whose command may have started stays retired until the command has succeeded and the node has restarted,
-//!   or an operator decides. If the command's runner is lost, a later restart stands for its result.
+//!   or an operator decides. If the command's runner is lost, or the command has lost its connection, a later
+//!   restart stands for its result only with evidence: a check or, after a lost connection, a new release.
 //! - Any other node is released when the rollout is paused, has lost its runner or has no time left, and when
 //!   the node could no longer be chosen for a wave.
 //! - A start is repeated only after its runner has reported the outcome, or on an operator's order.

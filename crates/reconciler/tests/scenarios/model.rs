@@ -28,6 +28,7 @@ pub const NODE_CAPACITY: u64 = 1 << 40;
 pub struct ModelNode {
     pub name: String,
     pub failure_domain: String,
+    pub kernel_release: String,
     pub is_running: bool,
     /// Replaces `FEATURE_LEVEL`.
     pub feature_level: Option<u32>,
@@ -505,6 +506,7 @@ impl Model {
             let hello = Hello {
                 identity_key: None,
                 was_stop_requested: false,
+                kernel_release: node.kernel_release.clone(),
                 host_conflicts: Vec::new(),
                 found_disks: node.additional_disks.clone(),
                 store_positions: Vec::new(),

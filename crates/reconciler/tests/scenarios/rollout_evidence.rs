@@ -12,6 +12,7 @@ use crate::model::{Model, ModelNode};
 use crate::operator::*;
 use crate::rollout::build_rollout;
 use crate::rollout_gate::{build_request, create_model, measure_slow_volume};
+use crate::rollout_phases::{RUNNER, build_claim};
 
 impl Model {
     /// Gives each disk request 30 ms with a probability of 20%, and always on `slow_node`.
@@ -77,6 +78,41 @@ fn noise_on_every_disk_does_not_delay_a_wave() {
         model.restart_wave();
         model.run_with_disk_noise(&mut rng, None, Duration::from_secs(15));
         assert_eq!(model.list_nodes_in_phase(Phase::Ready).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn restart_after_a_lost_connection_counts_only_with_a_check_or_a_new_kernel_release() {
+    for (releases, check_command, daemon_only, expected_phase) in [
+        (["6.1", "6.12"], None, false, Phase::Done),
+        (["6.1", "6.1"], None, false, Phase::Unresolved),
+        (["", "6.1"], None, false, Phase::Unresolved),
+        (["6.1", "6.12"], None, true, Phase::Unresolved),
+        (["6.1", "6.1"], Some("true".to_owned()), false, Phase::Checking),
+    ] {
+        let mut model = create_model();
+        model.restart_node_with(0, |node| node.kernel_release = releases[0].into());
+        model.wait_until_healthy();
+        let request =
+            build_request(1, api::RolloutSettings { check_command, daemon_only, ..Default::default() });
+        let request = api::RolloutRequest { nodes: get_names(&[0]), runner: build_claim(None), ..request };
+        model.execute(Command::StartRollout(request)).unwrap();
+        assert_eq!(model.wait_for_wave(), [0]);
+        model.start_command(0, RUNNER).unwrap();
+        model.shut_down_node(0);
+        model
+            .update_rollout(RolloutAction::CommandDisconnected { node: get_name(0), runner: RUNNER.into() })
+            .unwrap();
+        model.restart_controller();
+        model.nodes[0].kernel_release = releases[1].into();
+        model.start_node(0);
+        model.run_for(Duration::from_secs(10));
+        assert_eq!(model.list_nodes_in_phase(expected_phase), [0], "{releases:?}: {:?}", model.get_rollout());
+        if expected_phase == Phase::Unresolved {
+            assert_eq!(model.get_node(0).state, api::NodeState::Retired);
+            model.update_rollout(RolloutAction::Release { node: get_name(0) }).unwrap();
+            model.wait_until("the node is done", |model| model.list_nodes_in_phase(Phase::Done) == [0]);
+        }
     }
 }
 

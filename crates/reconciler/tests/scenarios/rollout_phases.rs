@@ -15,7 +15,7 @@ use crate::operator::*;
 use crate::rollout::build_rollout;
 use crate::rollout_gate::build_request;
 
-const RUNNER: &str = "runner";
+pub const RUNNER: &str = "runner";
 
 #[derive(Clone, Copy, Debug)]
 enum Event {
@@ -46,7 +46,7 @@ enum Event {
 
 use Event::*;
 
-fn build_claim(window_ms: Option<u64>) -> Option<api::ClaimRequest> {
+pub fn build_claim(window_ms: Option<u64>) -> Option<api::ClaimRequest> {
     Some(api::ClaimRequest {
         id: RUNNER.into(),
         description: RUNNER.into(),

@@ -477,15 +477,23 @@ async fn rollout_over_two_windows_and_a_controller_crash_restarts_each_node_once
     workspace.finish_load(load).await;
 }
 
+/// Starts the stopped `daemons`. Their `uname` reports another kernel release, as after a reboot into a new kernel.
+fn start_with_other_kernel_release(workspace: &Workspace, daemons: &[&str]) {
+    let mut command = std::process::Command::new("setarch");
+    command.args(["--uname-2.6", env!("CARGO_BIN_EXE_voldrain"), "cluster", "start", "--dir"]);
+    let output = command.arg(workspace.get_path("cluster")).args(daemons).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
 #[tokio::test]
-async fn node_that_restarts_after_exit_code_255_is_done() {
+async fn node_that_restarts_with_another_kernel_after_exit_code_255_is_done() {
     let workspace = create_cluster(4).await;
     let runner = workspace.spawn("rollout run --label patch --wave-size 1 --exec 'exit 255' node-0");
     wait_until("the rollout exists", async || workspace.get_json("rollout status").await != json!([])).await;
     wait_for_node_in_phase(&workspace, "executing").await;
     workspace.run_ok("cluster stop --dir cluster node-0").await;
     wait_for_node_in_phase(&workspace, "restarting").await;
-    workspace.run_ok("cluster start --dir cluster node-0").await;
+    start_with_other_kernel_release(&workspace, &["node-0"]);
     wait_for_outcome(runner).await.expect_exit_code(0);
     let events = workspace.get_json("get events --kind rollout").await.to_string();
     assert!(!events.contains("failed"), "{events}");
@@ -507,7 +515,6 @@ async fn exit_code_255_fails_a_node_that_crashes() {
 
 /// The connection is lost before the patch. The runner sees what it sees when the command's reboot ends the connection.
 #[tokio::test]
-#[should_panic(expected = "another reboot counts as the command's success")]
 async fn reboot_by_somebody_else_after_exit_code_255_does_not_count_as_a_patch() {
     let workspace = create_cluster(4).await;
     let runner = workspace
@@ -515,8 +522,12 @@ async fn reboot_by_somebody_else_after_exit_code_255_does_not_count_as_a_patch()
     wait_until("the command has run", async || list_started_nodes(&workspace) == ["node-0"]).await;
     workspace.run_ok("cluster stop --dir cluster node-0").await;
     workspace.run_ok("cluster start --dir cluster node-0").await;
-    let outcome = wait_for_outcome(runner).await;
-    assert_ne!(outcome.exit_code, Some(0), "another reboot counts as the command's success");
+    let outcome = wait_for_outcome(runner).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("exited with 255 on node-0"), "{outcome:?}");
+    assert_eq!(wait_for_node_in_phase(&workspace, "unresolved").await, "node-0");
+    assert_eq!(workspace.get_node("node-0").await["state"], "retired");
+    let events = workspace.get_json("get events --kind rollout").await.to_string();
+    assert!(events.contains("restarted with the same kernel release"), "{events}");
 }
 
 #[tokio::test]
@@ -578,7 +589,7 @@ async fn exit_code_255_succeeds_after_a_controller_outage_that_outlasts_the_wait
         .spawn("rollout run --label patch --wave-size 1 --command-timeout 10s --exec 'sh reboot.sh' node-0");
     wait_until("the controller is down", async || workspace.get_path("down").exists()).await;
     tokio::time::sleep(std::time::Duration::from_secs(11)).await;
-    workspace.run_ok("cluster start --dir cluster controller-0 node-0").await;
+    start_with_other_kernel_release(&workspace, &["controller-0", "node-0"]);
     wait_for_outcome(runner).await.expect_exit_code(0);
 }
 
@@ -594,7 +605,7 @@ async fn exit_code_255_succeeds_after_a_stop_that_no_controller_heard_of() {
     let runner = workspace.spawn("rollout run --label patch --wave-size 1 --exec 'sh reboot.sh' node-0");
     wait_until("the controller is down", async || workspace.get_path("down").exists()).await;
     workspace.run_ok("cluster stop --dir cluster node-0").await;
-    workspace.run_ok("cluster start --dir cluster controller-0 node-0").await;
+    start_with_other_kernel_release(&workspace, &["controller-0", "node-0"]);
     wait_for_outcome(runner).await.expect_exit_code(0);
 }
 

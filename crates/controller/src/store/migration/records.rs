@@ -133,6 +133,7 @@ fn convert_node(node: v1::NodeRecord) -> NodeRecord {
         replication_endpoint: convert_endpoint(node.replication_endpoint),
         nvme_endpoint: convert_endpoint(node.nvme_endpoint),
         software_version: node.software_version,
+        kernel_release: String::new(),
         feature_level: 0,
         min_lease_revision: Default::default(),
         identity_key_hash: None,
@@ -247,7 +248,8 @@ fn convert_rollout_entry(entry: v1::RolloutEntry) -> RolloutEntry {
         intermediate_run: None,
         is_repeated: false,
         is_deferred: false,
-        has_timed_out: false,
+        is_result_unknown: false,
+        unpatched_release: None,
         has_crashed: false,
     }
 }

@@ -33,6 +33,7 @@ pub fn build_hello(name: &str) -> Hello {
         secret_keys: vec![SecretKey(rand::random())],
         identity_key: Some(SecretKey(rand::random())),
         was_stop_requested: false,
+        kernel_release: String::new(),
         host_conflicts: Vec::new(),
         disks: vec![disk],
         has_ephemeral_disks: false,

@@ -17,6 +17,7 @@ define_schema! {
         7 => replication_endpoint: Endpoint,
         8 => nvme_endpoint: Endpoint,
         9 => software_version: String,
+        260 => kernel_release: String,
         50 => feature_level: u32,
         10 => cordon_labels: Vec<String>,
         11 => drain_labels: Vec<DrainLabelEntry>,

@@ -91,8 +91,9 @@ define_schema! {
         100 => intermediate_run: Option<u64>,
         101 => is_repeated: bool,
         102 => is_deferred: bool,
-        103 => has_timed_out: bool,
+        103 => is_result_unknown: bool,
         104 => has_crashed: bool,
+        260 => unpatched_release: Option<String>,
     }
 
     oneof RolloutStep for crate::RolloutStep {
