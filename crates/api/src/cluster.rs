@@ -81,7 +81,7 @@ pub struct ClusterSummary {
     pub counters: Counters,
     /// How long switchovers held I/O, as their new targets measured it.
     pub switchover_pauses: Distribution,
-    /// How long failovers took from the new epoch until service.
+    /// How long volumes were unavailable until their failovers served. See `Event::pause_us`.
     pub failover_pauses: Distribution,
     pub store_latency: Distribution,
     /// Set while volumes wait for nodes after a restore of the store. Says what to do next.
@@ -158,7 +158,8 @@ pub struct Event {
     /// The volume's epoch after the event.
     #[serde(default)]
     pub epoch: Option<u64>,
-    /// How long a switchover or failover held I/O. `null` until the new target serves.
+    /// How long a switchover held I/O, or how long the volume was unavailable around a failover or restore. That counts
+    /// from the last heartbeat of a former target's node that fell silent. `null` until the new target serves.
     #[serde(default)]
     pub pause_us: Option<u64>,
 }

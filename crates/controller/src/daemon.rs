@@ -209,7 +209,7 @@ impl Supervisor {
                 () = self.wait_for_stop() => return Ok(()),
             };
             let result = tokio::select! {
-                result = self.run_event_loop(leadership.clone(), records) => result,
+                result = self.run_event_loop(leadership.clone(), records, standby.get_last_change_time()) => result,
                 error = leadership.renew_until_lost() => Err(error),
                 error = leadership.flush_until_lost() => Err(error),
                 never = self.maintenance.compact_periodically(self.config.compaction_interval) => match never {},
@@ -298,7 +298,12 @@ impl Supervisor {
     }
 
     /// Runs the event loop on a thread of its own. Dropping the future stops it.
-    async fn run_event_loop(&self, leadership: Arc<Leadership>, records: Records) -> Result<(), StoreError> {
+    async fn run_event_loop(
+        &self,
+        leadership: Arc<Leadership>,
+        records: Records,
+        previous_leader_time: Option<tokio::time::Instant>,
+    ) -> Result<(), StoreError> {
         let (_stop_guard, stop) = oneshot::channel();
         let (handle_sender, handle) = oneshot::channel();
         let (mut config, record_count) = (Config::clone(&self.config), records.len());
@@ -307,9 +312,11 @@ impl Supervisor {
         let (detector, position) = (self.detector.clone(), self.backend.read_log_position().await?);
         let (store_health, certificates) = (self.maintenance.subscribe(), self.certificates.clone());
         let event_loop = spawn_blocking(move || {
-            let (leader, handle) =
+            let (mut leader, handle) =
                 Leader::load(&config, leadership, records, store_health, certificates, detector, position)
                     .map_err(|error| StoreError::Fatal(format!("{error:#}")))?;
+            leader
+                .set_leaderless_duration(previous_leader_time.map_or(Duration::ZERO, |time| time.elapsed()));
             _ = handle_sender.send(handle);
             Handle::current().block_on(leader.run(stop))
         });

@@ -10,8 +10,9 @@ function createSubject({ volume, node }) {
 }
 
 /** @param {ClusterEvent} event */
-export function describeEvent({ message, pause_us }) {
-  return pause_us === null ? message : `${message}; I/O was held for ${formatDuration(pause_us)}`;
+export function describeEvent({ kind, message, pause_us }) {
+  const effect = kind === "switchover" ? "I/O was held" : "the volume was unavailable";
+  return pause_us === null ? message : `${message}; ${effect} for ${formatDuration(pause_us)}`;
 }
 
 /** @param {ClusterEvent[]} events */

@@ -86,7 +86,7 @@ export async function createOverviewPage(summary) {
     ),
     createSection(
       "failover-pauses",
-      "Failovers under this leader, from the new epoch",
+      "Failover pauses under this leader",
       createHistogram(summary.failover_pauses, "failovers"),
     ),
   ];

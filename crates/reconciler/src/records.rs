@@ -264,6 +264,8 @@ pub struct StoredVolume {
     pub unused_epoch: Option<voldrain_types::Epoch>,
     /// The hosts whose detach its target may not have applied.
     pub detached_hosts: DetachedHosts,
+    /// If a failover has started the current epoch: how long the volume had been unavailable by then.
+    pub outage_before_epoch: Option<std::time::Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -297,6 +299,7 @@ impl StoredVolume {
             presumed_revision: None,
             unused_epoch: None,
             detached_hosts: DetachedHosts::default(),
+            outage_before_epoch: None,
         }
     }
 
@@ -312,6 +315,7 @@ impl StoredVolume {
         self.unused_epoch = (self.unused_epoch)
             .filter(|_| !record.is_salvaging() && record.members == self.record.members)
             .map(|_| record.epoch);
+        self.outage_before_epoch.take_if(|_| record.epoch != self.record.epoch);
         let previous_target = self.record.target_node;
         if record.target_node != previous_target && !self.previous_targets.contains(&previous_target) {
             self.previous_targets.push(previous_target);

@@ -120,13 +120,6 @@ impl ActivityStore {
         task.await.expect("listing the waits does not panic")
     }
 
-    /// Returns the time since the node's last heartbeat, or zero if this leader has had none.
-    pub fn get_silence(&self, node: NodeId) -> Duration {
-        let nodes = self.lock_nodes();
-        let last_sample = nodes.get(&node).and_then(|reports| reports.disk_samples.back());
-        last_sample.map_or(Duration::ZERO, |(received_at, _)| received_at.elapsed())
-    }
-
     /// A request waits in its socket while the target's process does not run, where no target times it. Returns
     /// such a wait for each active target of the nodes whose pause has arrived since `time`.
     pub fn list_unmeasured_waits(&self, time: Instant) -> Vec<voldrain_api::LongWait> {

@@ -128,7 +128,7 @@ impl ClusterMetrics {
         }
         for (name, help, distribution) in [
             ("switchover_pause_seconds", "How long switchovers held I/O.", &summary.switchover_pauses),
-            ("failover_activation_seconds", "From a failover's new epoch until service.", &summary.failover_pauses),
+            ("failover_pause_seconds", "How long volumes were unavailable until their failovers served.", &summary.failover_pauses),
             ("store_commit_seconds", "The latency of store transactions.", &summary.store_latency),
             ("controller_event_loop_pass_seconds", "The duration of a pass of the event loop.", &self.pass_times),
         ] {

@@ -336,6 +336,11 @@ impl Leader {
         }
     }
 
+    /// See `Reconciler::set_leaderless_duration`.
+    pub fn set_leaderless_duration(&mut self, duration: Duration) {
+        self.state.reconciler.set_leaderless_duration(duration);
+    }
+
     fn advance_reconciler(&mut self) {
         let now = self.get_timestamp();
         if now >= self.credentials_due_at

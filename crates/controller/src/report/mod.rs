@@ -81,7 +81,7 @@ impl Reports {
         self.activity.observe_events(&transaction.events);
         let mut recorder = self.lock_recorder().await;
         let now_ms = get_unix_time_ms();
-        recorder.observe_transaction(now_ms, transaction, |node| self.activity.get_silence(node));
+        recorder.observe_transaction(now_ms, transaction);
         // Otherwise the next write has the changes.
         if count_value_bytes(&writes) <= MAX_EXTENDED_TRANSACTION_BYTES {
             writes.extend(recorder.take_writes(now_ms, Durability::Immediate));

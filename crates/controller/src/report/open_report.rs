@@ -183,24 +183,18 @@ impl OpenReport {
         }
     }
 
-    /// `silence` is the time since the last heartbeat of the former target's node.
+    /// `outage` is the volume's `outage_before_epoch`.
     pub fn observe_move(
         &mut self,
         now_ms: u64,
         (previous, record): (&VolumeRecord, &VolumeRecord),
-        silence: Duration,
+        outage: Duration,
         catalog: &Catalog,
     ) {
         let (from, to) = (previous.target_node, record.target_node);
         [from, to].into_iter().for_each(|node| self.record_node_name(node, catalog));
         let row = self.tables.volumes.update_row(record.id.0, Immediate);
-        // If the previous epoch never served, its outage continues.
-        let unfinished_move =
-            row.moves.last().filter(|last| last.epoch == previous.epoch.0 && last.pause_us.is_none());
-        let get_outage_us =
-            |last: &MoveRow| last.outage_us.unwrap_or(0) + now_ms.saturating_sub(last.time_ms) * 1000;
-        let outage_us = (record.handoff_node.is_none())
-            .then(|| unfinished_move.map_or(0, get_outage_us).max(silence.as_micros() as u64));
+        let outage_us = record.handoff_node.is_none().then_some(outage.as_micros() as u64);
         *if outage_us.is_some() { &mut row.failover_count } else { &mut row.switchover_count } += 1;
         row.moves.drain(..(row.moves.len() + 1).saturating_sub(MAX_MOVE_COUNT));
         row.moves.push(MoveRow {
@@ -219,7 +213,7 @@ impl OpenReport {
         let row = self.tables.volumes.rows.get_row(pause.volume.0);
         let Some(index) = row.and_then(|row| row.moves.iter().position(is_unmeasured)) else { return };
         let measured = &mut self.tables.volumes.update_row(pause.volume.0, Immediate).moves[index];
-        let duration_us = measured.outage_us.unwrap_or(0) + pause.duration.as_micros() as u64;
+        let duration_us = pause.duration.as_micros() as u64;
         measured.pause_us = Some(duration_us);
         let time_ms = measured.time_ms;
         let cause = if measured.outage_us.is_some() { "failover" } else { "switchover" };

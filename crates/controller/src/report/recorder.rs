@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use voldrain_api::{LongWait, WaitCause};
 use voldrain_reconciler::{Pause, Record, RecordKey, RolloutRecord, Transaction};
-use voldrain_types::{ACTIVITY_INTERVAL, ACTIVITY_WINDOW, LONG_WAIT_THRESHOLD, NodeId, TargetActivity};
+use voldrain_types::{ACTIVITY_INTERVAL, ACTIVITY_WINDOW, LONG_WAIT_THRESHOLD, TargetActivity};
 
 use super::catalog::Catalog;
 use super::open_report::OpenReport;
@@ -103,14 +103,8 @@ impl Recorder {
         self.entries.values().any(|entry| matches!(entry.state, State::Open { .. }))
     }
 
-    /// Takes a transaction whose events have their sequence numbers. `get_silence` returns the time since a node's
-    /// last heartbeat.
-    pub fn observe_transaction(
-        &mut self,
-        now_ms: u64,
-        transaction: &Transaction,
-        get_silence: impl Fn(NodeId) -> Duration,
-    ) {
+    /// Takes a transaction whose events have their sequence numbers.
+    pub fn observe_transaction(&mut self, now_ms: u64, transaction: &Transaction) {
         let rollouts = transaction.puts.iter().filter_map(|record| match record {
             Record::Rollout(rollout) => Some(rollout),
             _ => None,
@@ -131,7 +125,7 @@ impl Recorder {
                     report.observe_move(
                         now_ms,
                         (previous, record),
-                        get_silence(previous.target_node),
+                        volume.outage_before_epoch.unwrap_or_default(),
                         &self.catalog,
                     );
                 }

@@ -12,8 +12,6 @@ use super::storage::StoredReport;
 use super::table::{Durability, SHARD_COUNT};
 use crate::store::{Records, Write, count_value_bytes};
 
-const SILENCE: Duration = Duration::from_millis(300);
-
 struct Fixture {
     now_ms: u64,
     recorder: Recorder,
@@ -100,8 +98,7 @@ impl Fixture {
 
     fn commit(&mut self, puts: Vec<Record>) {
         self.records.extend(puts.iter().map(|record| (record.get_key(), record.clone())));
-        self.recorder
-            .observe_transaction(self.now_ms, &Transaction { puts, ..Default::default() }, |_| SILENCE);
+        self.recorder.observe_transaction(self.now_ms, &Transaction { puts, ..Default::default() });
         let writes = self.recorder.take_writes(self.now_ms, Durability::Immediate);
         self.apply_writes(writes);
     }
@@ -225,13 +222,13 @@ fn nothing_is_counted_between_two_windows() {
 }
 
 #[test]
-fn failover_counts_from_the_last_heartbeat_until_a_target_serves() {
+fn outage_of_two_failovers_is_the_pause_of_the_one_that_served() {
     let mut fixture = Fixture::new(1);
     fixture.commit(vec![build_rollout(1, RolloutState::Running, RolloutStep::Draining)]);
     fixture.move_targets(0..1, false);
     fixture.advance_time(2000);
     fixture.move_targets(0..1, false);
-    fixture.report_pause(0, 3, 5);
+    fixture.report_pause(0, 3, 2305);
     let volume = &fixture.find_report(1).unwrap().volumes[0];
     assert_eq!((volume.failover_count, volume.longest_wait_us), (2, Some(2_305_000)));
     assert_eq!(volume.longest_wait_detail.as_deref(), Some("the move from node-2 to node-3"));
@@ -301,7 +298,7 @@ fn requests_that_a_replaced_target_still_held_are_not_counted() {
     fixture.commit(vec![build_rollout(1, RolloutState::Running, RolloutStep::Draining)]);
     fixture.advance_time(20_000);
     fixture.move_targets(0..1, false);
-    fixture.report_pause(0, 2, 5);
+    fixture.report_pause(0, 2, 305);
     fixture.advance_time(60_000);
     fixture.report_activity(build_activity(0, 60_300, 60_300));
     fixture.recorder.observe_long_waits(&[build_long_wait(fixture.now_ms, 60_300_000, WaitCause::Process)]);

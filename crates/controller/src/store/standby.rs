@@ -51,6 +51,8 @@ pub struct Standby {
     pub takeover_delay: Duration,
     /// The latest observation, and since when all observations have succeeded and equalled it.
     unchanged_since: Option<(Observation, Instant)>,
+    /// The latest observation that differed from the one before it, and its time. Failed polls keep it.
+    last_change: Option<(Observation, Instant)>,
     /// The polls since the latest change or failure that took half of the leader timeout.
     slow_poll_count: u32,
     mirror: Option<(Head, Records)>,
@@ -71,6 +73,7 @@ impl Standby {
             should_depose_leader: false,
             takeover_delay: Duration::ZERO,
             unchanged_since: None,
+            last_change: None,
             slow_poll_count: 0,
             mirror: None,
         }
@@ -83,6 +86,9 @@ impl Standby {
         let start_time = Instant::now();
         let observation = self.read_election_keys().await?;
         self.has_seen_live_leader |= previous.as_ref().is_some_and(|(previous, _)| *previous != observation);
+        if self.last_change.as_ref().is_none_or(|(last, _)| *last != observation) {
+            self.last_change = Some((observation.clone(), start_time));
+        }
         let previous_time = previous.filter(|(previous, _)| *previous == observation).map(|(_, time)| time);
         let is_slow = start_time.elapsed() >= self.leader_timeout / 2;
         self.slow_poll_count = previous_time.map_or(0, |_| self.slow_poll_count + u32::from(is_slow));
@@ -157,6 +163,11 @@ impl Standby {
     /// leader of its backup, which is silent.
     pub fn has_seen_live_leader(&self) -> bool {
         self.has_seen_live_leader
+    }
+
+    /// Returns when the previous leader was last seen to write, or else when this standby first saw its final state.
+    pub fn get_last_change_time(&self) -> Option<Instant> {
+        self.last_change.as_ref().map(|(_, time)| *time)
     }
 
     /// Returns the records as of the last poll.

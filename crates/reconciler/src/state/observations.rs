@@ -15,7 +15,7 @@ use super::node::{Connection, FirstReport, Liveness, NodeObservation};
 use super::volume::{PlacementFailure, VolumeObservation};
 use crate::{Output, StreamId};
 
-/// The time for which a new target held I/O before it served.
+/// How long a move kept a volume from serving: the new target's activation, and for a failover the whole outage.
 #[derive(Clone, Debug)]
 pub struct Pause {
     pub volume: VolumeId,
@@ -91,6 +91,7 @@ impl ClusterState {
     }
 
     pub fn record_statistics(&mut self, id: NodeId, mut statistics: NodeStatistics) {
+        self.observe_node(id).last_heartbeat_at = Some(self.now);
         self.record_store_positions(std::mem::take(&mut statistics.store_positions));
         self.log_missed_positions(id, &statistics.missed_store_positions);
         if let Some(space) = statistics.disk_space {
@@ -225,8 +226,8 @@ impl ClusterState {
         }
     }
 
-    /// Ignores a report that is not from the current target. Returns the pause of a switchover or failover
-    /// that the report ends.
+    /// Ignores a report that is not from the current target. Returns the activation of a switchover or failover
+    /// that the report ends, for `record_pause`.
     pub fn record_target_status(&mut self, node: NodeId, status: TargetStatus) -> Option<Pause> {
         // No decision may follow from a report on an unconfirmed record.
         let is_unconfirmed = self.is_unconfirmed(status.volume);
@@ -257,9 +258,6 @@ impl ClusterState {
         }
         self.work.mark_dirty(status.volume);
         volume.observed.status = Some(status);
-        if let Some(pause) = pause.as_ref().filter(|pause| pause.kind != PauseKind::Inherited) {
-            self.amend_queued_event(pause);
-        }
         pause
     }
 

@@ -23,6 +23,7 @@ mod leases;
 mod model;
 mod older_releases;
 mod operator;
+mod pauses;
 mod pending_fences;
 mod placement;
 mod planning;

@@ -182,6 +182,7 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         replica_move: None,
         pending_redundancy: None,
         pending_size_bytes: None,
+        outage_before_epoch: None,
         verified_at_ms: 0,
         is_demotion_pending: false,
         mismatched_block_count: 0,

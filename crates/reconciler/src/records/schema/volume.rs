@@ -23,6 +23,7 @@ define_schema! {
         37 => presumed_revision: Option<u64>,
         120 => unused_epoch: Option<u64>,
         70 => detached_hosts: DetachedHosts,
+        260 => outage_before_epoch: Option<u64>,
     }
 
     message ReplicaMove for crate::ReplicaMove {

@@ -14,6 +14,7 @@ mod newer_release;
 mod nodes;
 mod orphans;
 mod partitions;
+mod pauses;
 mod read_errors;
 mod rollback_upgrade;
 mod secrets;
