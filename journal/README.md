@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Starting an epoch in one sync](activation.md)
 - [Catch-up by block stamps, pulled by the receiver](block-stamps.md)
 - [Read confirmation against a read lease](read-lease.md)
+- [A growth waits for every node](two-phase-growth.md)
 - [Volume histories](volume-histories.md)
 - [A copy's log record names how far its source had come](copy-sources.md)
 - [A copy whose source has a corrupt block](corrupt-source.md)

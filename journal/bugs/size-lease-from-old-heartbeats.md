@@ -17,9 +17,9 @@ After a gap, such heartbeats now start a lease only if one arrives 0.5 s after t
 | A deposed leader echoes zero | That ends the waiver, and stalls volumes while etcd reboots |
 | Keep a growth pending while an unreachable member has a waiver | It covers no change of leader, which both scripts have, and `grow` would wait for a dead node |
 
-**Open.** During a waiver, heartbeats that arrive evenly but over 4 s late look like current ones. That needs a change of the control stream: one field for the time, and another for the waiver. A deposed leader of an older release keeps sending heartbeats.
-A node whose clock is stopped in a pause keeps the rest of its lease, unless `grow` waited for every member, including a dead one, or each standby asked the target before each answer.
+**Left open at first.** Heartbeats that arrive evenly but over 4 s late during a waiver, and a node whose clock is stopped in a pause, kept the lease.
+A growth now [waits for every node](../two-phase-growth.md).
 
 **Cost.** A standby offers no new path while its heartbeats lag by over 3.25 s, or while the leader cannot renew its leadership. During a waiver, it offers one up to 0.25 s later after a gap, and the nodes of such a leader also try the other controllers.
 
-**Tests.** `*heartbeats_*` and `standby_whose_*` in `crates/nvme/tests/target/sizes.rs`, of which those of the lag in a waiver and of the stopped clock are expected to fail, and `leader_that_may_be_deposed_echoes_no_time_and_repeats_no_waiver` in the controller.
+**Tests.** `*heartbeats_*` and `standby_whose_*` in `crates/nvme/tests/target/sizes.rs`, and `leader_that_may_be_deposed_echoes_no_time_and_repeats_no_waiver` in the controller.

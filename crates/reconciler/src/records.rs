@@ -240,7 +240,7 @@ pub struct StoredVolume {
     pub replica_move: Option<ReplicaMove>,
     /// What the record gets once that many replicas are in sync.
     pub pending_redundancy: Option<Redundancy>,
-    /// What the record gets once the nodes of all replicas have the capacity.
+    /// What the record gets once the nodes of all replicas have the capacity, and withhold the former size.
     pub pending_size_bytes: Option<u64>,
     /// The Unix time of its creation or of the latest comparison of all its replicas. Zero if it is unknown.
     pub verified_at_ms: u64,

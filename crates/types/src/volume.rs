@@ -97,7 +97,7 @@ pub struct VolumeRecord {
     pub uuid: Uuid,
     /// A multiple of `BLOCK_SIZE`. It only grows.
     pub size_bytes: u64,
-    /// The volume has grown, and a member could still report the old size. No host may learn either size.
+    /// The volume is about to grow, or has grown and its target may lack that. No host may learn its size.
     pub is_size_withheld: bool,
     /// The volume has grown, and its hosts must learn that from the target first.
     pub is_size_withheld_by_standbys: bool,

@@ -4,8 +4,9 @@
 //! scans that path again. So a single outdated answer shrinks the device and stops its I/O.
 //!
 //! Invariant: once one node has reported a size, no node reports a smaller one.
-//! - After a growth all nodes withhold the size, until the controller knows that the target has applied it, and that
-//!   each other member has applied it or has lost its lease. Standbys also wait until hosts have identified it there.
+//! - A volume grows only after all its nodes have confirmed that they withhold the former size. They withhold the new one
+//!   until the target has applied it. Standbys also wait until hosts have identified it there.
+//! - The lease covers the nodes that a growth does not wait for: deleted ones, and those of a detached volume.
 //! - A node holds the lease while the controller's heartbeats arrive without a gap and echo a recent time of its own.
 //!   Without it, only a target reports a size, after a read has proved that no newer epoch exists.
 

@@ -133,7 +133,7 @@ fn has_settings(stored: &StoredVolume, spec: &VolumeSpec) -> bool {
 
 fn is_satisfied(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -> bool {
     let record = cluster.volumes[&id].get_record();
-    record.size_bytes == spec.size.0
+    (record.size_bytes == spec.size.0 || cluster.volumes[&id].stored.pending_size_bytes == Some(spec.size.0))
         && has_settings(&cluster.volumes[&id].stored, spec)
         && spec.hosts.iter().all(|nqn| is_attached(cluster, id, nqn))
 }
@@ -390,11 +390,12 @@ fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &V
     let is_growth = volume.get_record().size_bytes < spec.size.0;
     let lacks_space =
         !list_nodes_without_space(cluster, volume, spec.size.0, &Reservations::default()).is_empty();
-    if lacks_space {
+    if lacks_space || (is_growth && crate::growth::needs_confirmation(cluster, volume)) {
         cluster.update_volume_intent(id, Priority::Command, |stored| {
             stored.pending_size_bytes = Some(spec.size.0)
         });
-        let message = format!("moving replicas in order to grow to {}", ByteSize(spec.size.0));
+        let step = if lacks_space { "moving replicas in order to grow" } else { "growing" };
+        let message = format!("{step} to {}", ByteSize(spec.size.0));
         cluster.log_event("grow", Some(actor), None, Some(id), message);
     } else if is_growth {
         cluster.update_volume(id, Priority::Command, |record| record.size_bytes = spec.size.0);

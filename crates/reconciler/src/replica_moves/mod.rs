@@ -114,7 +114,7 @@ pub fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
     end_deferral(cluster, id);
     move_target_from_source(cluster, id);
     apply_pending_redundancy(cluster, id);
-    apply_pending_size(cluster, id);
+    move_replica_for_growth(cluster, id);
 }
 
 /// Lets a background move copy at the pace of a catch-up once a drain, an evacuation or a command may wait for it.
@@ -203,22 +203,13 @@ fn apply_pending_redundancy(cluster: &mut ClusterState, id: VolumeId) {
     }
 }
 
-fn apply_pending_size(cluster: &mut ClusterState, id: VolumeId) {
+fn move_replica_for_growth(cluster: &mut ClusterState, id: VolumeId) {
     let volume = &cluster.volumes[&id];
     let Some(size_bytes) = volume.stored.pending_size_bytes else { return };
-    match list_nodes_without_space(cluster, volume, size_bytes, &Reservations::default()).first() {
-        None => cluster.update_volume(id, Priority::Command, |record| record.size_bytes = size_bytes),
-        Some(&source) => {
-            if build_move_placement(cluster, volume, source).size_bytes == size_bytes {
-                start_replica_move(
-                    cluster,
-                    id,
-                    source,
-                    &[],
-                    "the volume grows beyond the node's free capacity",
-                );
-            }
-            cluster.work.set_timer(id, cluster.now + background::RETRY_INTERVAL);
-        }
+    let sources = list_nodes_without_space(cluster, volume, size_bytes, &Reservations::default());
+    let Some(&source) = sources.first() else { return };
+    if build_move_placement(cluster, volume, source).size_bytes == size_bytes {
+        start_replica_move(cluster, id, source, &[], "the volume grows beyond the node's free capacity");
     }
+    cluster.work.set_timer(id, cluster.now + background::RETRY_INTERVAL);
 }

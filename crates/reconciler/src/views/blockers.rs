@@ -152,7 +152,7 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
     if volume.health == VolumeHealth::Healthy {
         return describe_missing_source(cluster, volume)
             .or_else(|| describe_replica_change(cluster, volume))
-            .or_else(|| describe_pending_growth(volume));
+            .or_else(|| describe_pending_growth(cluster, volume));
     }
     if volume.health == VolumeHealth::Degraded && volume.stored.mismatched_block_count > 0 {
         return Some(format!(
@@ -180,7 +180,7 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
         if let Some(description) = describe_missing_source(cluster, volume) {
             return Some(description);
         }
-        return Some(match (volume.placement_failure.for_replica, nodes.is_empty()) {
+        let description = match (volume.placement_failure.for_replica, nodes.is_empty()) {
             _ if !backfilling.is_empty() => {
                 format!("the delta on {backfilling} is becoming a full replica")
             }
@@ -192,6 +192,10 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
                 Some(cause) => format!("not in sync on {nodes}; {cause}"),
                 None => format!("not in sync on {nodes}"),
             },
+        };
+        return Some(match describe_pending_growth(cluster, volume) {
+            Some(growth) => format!("{description}; {growth}"),
+            None => description,
         });
     }
     let absent = list_nodes(&|member| {

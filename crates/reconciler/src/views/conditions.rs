@@ -221,7 +221,10 @@ fn explain_wait(cluster: &ClusterState, volume: &Volume) -> Blocker {
                 ("moving", format!("the target is moving to {}", cluster.get_node_name(planned.destination)))
             }
         }
-    } else if record.is_size_withheld && volume.health != VolumeHealth::Unavailable {
+    } else if record.is_size_withheld
+        && volume.stored.pending_size_bytes.is_none()
+        && volume.health != VolumeHealth::Unavailable
+    {
         let target = cluster.get_node_name(record.target_node);
         (
             "pending",

@@ -155,11 +155,20 @@ pub fn build_replica_move(
 }
 
 /// Describes what a growth waits for.
-pub fn describe_pending_growth(volume: &Volume) -> Option<String> {
+pub fn describe_pending_growth(cluster: &ClusterState, volume: &Volume) -> Option<String> {
     let size_bytes = volume.stored.pending_size_bytes?;
+    let nodes = crate::growth::list_awaited_nodes(cluster, volume);
+    let condition = if nodes.is_empty() {
+        "each replica is on a node with that much capacity".to_owned()
+    } else {
+        format!(
+            "it is detached or these nodes, which could report the former size, have confirmed the growth: {}; start \
+             or reconnect them, or run `voldrain delete node NODE --force` for each that has stopped for good",
+            cluster.join_node_names(nodes.into_iter())
+        )
+    };
     Some(format!(
-        "it grows to {} once each replica is on a node with that much capacity; `voldrain grow` to its current \
-         size cancels that",
+        "it grows to {} once {condition}; `voldrain grow` to its current size cancels that",
         ByteSize(size_bytes)
     ))
 }

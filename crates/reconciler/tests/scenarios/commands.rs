@@ -67,17 +67,20 @@ fn invalid_entry_refuses_the_whole_request() {
 fn apply_is_idempotent_and_only_grows() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[]);
-    let mut apply =
-        |size| match model.apply(vec![VolumeSpec { size: Size(size), ..build_spec("volume", &[]) }]) {
-            Ok(Reply::Applied(result)) => {
-                Ok((result.created_count, result.updated_count, result.unchanged_count))
-            }
-            other => Err(other.unwrap_err().kind),
-        };
-    assert_eq!(apply(VOLUME_SIZE), Ok((0, 0, 1)));
-    assert_eq!(apply(2 * VOLUME_SIZE), Ok((0, 1, 0)));
-    assert_eq!(apply(VOLUME_SIZE), Err(ErrorKind::Conflict));
-    assert_eq!(apply(2 * NODE_CAPACITY), Err(ErrorKind::InsufficientCapacity));
+    let apply = |model: &mut Model, size| match model
+        .apply(vec![VolumeSpec { size: Size(size), ..build_spec("volume", &[]) }])
+    {
+        Ok(Reply::Applied(result)) => {
+            Ok((result.created_count, result.updated_count, result.unchanged_count))
+        }
+        other => Err(other.unwrap_err().kind),
+    };
+    assert_eq!(apply(&mut model, VOLUME_SIZE), Ok((0, 0, 1)));
+    assert_eq!(apply(&mut model, 2 * VOLUME_SIZE), Ok((0, 1, 0)));
+    assert_eq!(apply(&mut model, 2 * VOLUME_SIZE), Ok((0, 0, 1)));
+    model.wait_until("the growth", |model| model.get_volume().size_bytes == 2 * VOLUME_SIZE);
+    assert_eq!(apply(&mut model, VOLUME_SIZE), Err(ErrorKind::Conflict));
+    assert_eq!(apply(&mut model, 2 * NODE_CAPACITY), Err(ErrorKind::InsufficientCapacity));
     assert_eq!(model.get_node(0).allocated_bytes, 2 * VOLUME_SIZE);
 }
 

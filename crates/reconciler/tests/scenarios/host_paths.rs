@@ -1,10 +1,11 @@
 //! What hosts may learn of a volume's size, and which paths they are known to have.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use voldrain_api::{self as api, NodeState};
 use voldrain_reconciler::Command;
-use voldrain_types::control::{MAX_SIZE_WITHHOLDING_DURATION, SIZE_LEASE_DURATION};
+use voldrain_types::control::MAX_SIZE_WITHHOLDING_DURATION;
 use voldrain_types::{HostId, HostStatus, VolumeId};
 
 use crate::model::Model;
@@ -29,6 +30,21 @@ impl Model {
             && !self.nodes[index].assignments[&VolumeId(1)].record.is_size_withheld_by_standbys
     }
 
+    /// Returns the size that the node would report if its clock had stopped, so that its lease never ends.
+    fn find_reportable_size(&self, index: usize) -> Option<u64> {
+        let record = &self.nodes[index].assignments.get(&VolumeId(1))?.record;
+        (!record.is_size_withheld).then_some(record.size_bytes)
+    }
+
+    fn expect_growth_to_wait_for(&mut self, index: usize) {
+        self.run_for(60 * SECOND);
+        assert_eq!(self.find_reportable_size(0), Some(VOLUME_SIZE));
+        let volume = self.get_volume();
+        assert_eq!(volume.pending_size_bytes, Some(GROWN_SIZE_BYTES));
+        let message = volume.message.unwrap();
+        assert!(message.contains(&format!("confirmed the growth: {};", get_name(index))), "{message}");
+    }
+
     fn set_unidentified(&mut self, index: usize, is_unidentified: bool) {
         let unidentified_volumes = Vec::from_iter(is_unidentified.then_some(VolumeId(1)));
         let status = HostStatus { host: HostId(1), unidentified_volumes, ..HostStatus::default() };
@@ -50,8 +66,9 @@ fn growth_is_announced_at_once_when_every_member_has_it() {
 fn growth_is_withheld_while_the_target_lacks_it_also_by_the_next_leader() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
-    model.change_node(0, |node| node.is_cut_off = true);
     model.grow_volume();
+    model.wait_until("the growth is decided", |model| model.get_volume().size_bytes == GROWN_SIZE_BYTES);
+    model.change_node(0, |node| node.is_cut_off = true);
     for _ in 0..2 {
         model.wait_until("the growth arrives", |model| {
             model.nodes[1].assignments[&VolumeId(1)].record.size_bytes == GROWN_SIZE_BYTES
@@ -81,17 +98,45 @@ fn growth_of_a_single_replica_is_withheld_by_a_member_that_joins_before_the_targ
 }
 
 #[test]
-fn growth_is_withheld_until_the_lease_of_an_unheard_member_has_ended() {
+fn growth_waits_for_an_unheard_member_while_the_others_report_the_former_size() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
     model.change_node(2, |node| node.is_cut_off = true);
     model.grow_volume();
-    let elapsed = model.wait_until("it is announced", |model| model.may_report_growth(0));
-    assert!(elapsed.abs_diff(MAX_SIZE_WITHHOLDING_DURATION) < SECOND * 3 / 4, "{elapsed:?}");
+    model.expect_growth_to_wait_for(2);
+    model.change_node(2, |node| node.is_cut_off = false);
+    model.wait_until("it is announced", |model| (0..3).all(|index| model.may_standby_report_growth(index)));
 }
 
 #[test]
-fn growth_is_withheld_until_the_lease_of_an_unheard_former_member_has_ended() {
+fn no_node_may_report_the_former_size_beside_the_new_one_whenever_a_member_is_cut_off() {
+    for (index, step_count) in (0..3).flat_map(|index| (0..60).map(move |count| (index, count))) {
+        let mut model = Model::new(4, 4);
+        model.create_volume(&[0, 1, 2]);
+        let request = api::GrowRequest { size: api::Size(GROWN_SIZE_BYTES) };
+        model.submit(Command::Grow { volume: "volume".into(), request });
+        (0..step_count).for_each(|_| model.step());
+        model.change_node(index, |node| node.is_cut_off = true);
+        let check_sizes = |model: &Model| {
+            let sizes = BTreeSet::from_iter((0..3).filter_map(|index| model.find_reportable_size(index)));
+            assert!(sizes.len() <= 1, "node {index} was cut off after {step_count} steps: {sizes:?}");
+        };
+        let end_time = model.now + 2 * MAX_SIZE_WITHHOLDING_DURATION;
+        model.wait_until("the timeout", |model| {
+            check_sizes(model);
+            model.now >= end_time
+        });
+        assert!(model.find_reportable_size((index + 1) % 3).is_some(), "the size stays withheld");
+        model.change_node(index, |node| node.is_cut_off = false);
+        model.wait_until("it is announced", |model| {
+            check_sizes(model);
+            (0..3).all(|index| model.may_standby_report_growth(index))
+        });
+    }
+}
+
+#[test]
+fn growth_waits_for_an_unheard_former_member_until_it_is_deleted() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
     model.change_node(2, |node| node.is_cut_off = true);
@@ -101,8 +146,24 @@ fn growth_is_withheld_until_the_lease_of_an_unheard_former_member_has_ended() {
     model.wait_until("node 2 is removed", |model| model.get_role(2).is_none());
     let spec = api::VolumeSpec { size: api::Size(GROWN_SIZE_BYTES), ..build_spec("volume", &[0, 1]) };
     model.apply(vec![spec]).unwrap();
+    model.expect_growth_to_wait_for(2);
+    model.kill_node(2);
+    model.execute(Command::RemoveNode { node: get_name(2), force: true }).unwrap();
+    model.wait_until("it is announced", |model| model.may_report_growth(0));
+}
+
+#[test]
+fn growth_proceeds_beside_a_former_member_that_is_online_and_has_not_deleted_its_replica() {
+    let mut model = Model::new(4, 4);
+    model.create_volume(&[0, 1, 2]);
+    model.change_node(2, |node| node.defers_deletions = true);
+    let request = api::MoveReplicaRequest { from: get_name(2), to: Some(get_name(3)) };
+    model.execute(Command::MoveReplica { volume: "volume".into(), request }).unwrap();
+    model.wait_until("node 2 is removed", |model| model.get_role(2).is_none());
+    let request = api::GrowRequest { size: api::Size(GROWN_SIZE_BYTES) };
+    model.execute(Command::Grow { volume: "volume".into(), request }).unwrap();
     let elapsed = model.wait_until("it is announced", |model| model.may_report_growth(0));
-    assert!(elapsed > SIZE_LEASE_DURATION, "{elapsed:?}");
+    assert!(elapsed < SECOND, "{elapsed:?}");
 }
 
 #[test]

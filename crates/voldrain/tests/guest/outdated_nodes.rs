@@ -37,7 +37,7 @@ fn reattach_volume(fixture: &Fixture) {
         .run(&format!("voldrain detach volume --host {HOST_NQN}; voldrain attach volume --host {HOST_NQN}"));
 }
 
-/// The node was the target, and still takes itself for it.
+/// The node was the target, and still takes itself for it. The growth waits for it.
 fn node_that_has_missed_a_growth_shrinks_no_device(kernel: Kernel) {
     let mut fixture = start_with_spare_node(kernel);
     fixture.connect_all("");
@@ -46,20 +46,18 @@ fn node_that_has_missed_a_growth_shrinks_no_device(kernel: Kernel) {
     fixture.run(
         "voldrain cluster freeze --dir $DIR node-0
          voldrain cluster kill --dir $DIR controller-0; voldrain cluster start --dir $DIR controller-0
-         voldrain grow volume --size 32MiB",
+         exit_code=0; voldrain grow volume --size 32MiB --timeout 8s || exit_code=$?; [ $exit_code = 3 ]",
     );
-    fixture.guest.run(&format!(
-        "wait_until has_size {device} $((32 << 20)); wait_until grep -q connecting /sys/class/nvme/*/state"
-    ));
+    fixture.guest.run("wait_until grep -q connecting /sys/class/nvme/*/state");
     fixture.run("voldrain cluster kill --dir $DIR controller-0; voldrain cluster thaw --dir $DIR node-0");
-    let write_last_block =
-        format!("dd if=/dev/zero of={device} bs=4096 seek=8191 count=1 oflag=direct status=none");
     fixture.guest.run(&format!(
-        "wait_until are_controllers_live
-         has_scanned() {{ has_logged 1 'Identify namespace failed' || has_size {device} $((16 << 20)); }}
-         wait_until has_scanned; has_size {device} $((32 << 20)); {write_last_block}"
+        "wait_until are_controllers_live; wait_until has_logged 1 'Identify namespace failed'
+         has_size {device} $((16 << 20))"
     ));
     fixture.run("voldrain cluster start --dir $DIR controller-0");
+    fixture.guest.run(&format!("wait_until has_size {device} $((32 << 20))"));
+    let write_last_block =
+        format!("dd if=/dev/zero of={device} bs=4096 seek=8191 count=1 oflag=direct status=none");
     fixture.guest.run(&format!(
         "directory=$(dirname $(grep -l trsvcid={port} /sys/class/nvme/*/address))
          wait_until grep -qx 65536 $directory/nvme*n*/size; {write_last_block}"

@@ -369,12 +369,15 @@ async fn inventory_that_only_another_disk_has_saved_survives_a_crash_and_returns
 }
 
 #[tokio::test]
-async fn volume_grows_while_the_leader_has_not_heard_the_disks_of_an_offline_node() {
+async fn growth_is_accepted_while_the_leader_has_not_heard_the_disks_of_an_offline_node() {
     let fixture = Fixture::with_two_disks("--nodes 3").await;
     fixture.control("kill", "node-1").await;
     fixture.wait_for_role("node-1", "stale").await;
     fixture.control("kill", "controller-0").await;
     fixture.control("start", "controller-0").await;
+    fixture.workspace.run_ok("grow v --size 20MiB --no-wait").await;
+    assert_eq!(get_volume(&fixture.workspace).await["pending_size_bytes"], 20 << 20);
+    fixture.control("start", "node-1").await;
     fixture.workspace.run_ok("grow v --size 20MiB").await;
     assert_eq!(get_volume(&fixture.workspace).await["size_bytes"], 20 << 20);
 }
