@@ -19,5 +19,21 @@ Restarting the settle time at each symptom costs 10 s for every latency spike of
 **Cost.** A restarted node that had a verdict holds the next wave for 5 s more, or 10 s if it has no requests. A restarted
 node whose disk is permanently that much slower holds it until `rollout accept` or a cordon.
 
-**Tests.** `slow_disk_on_a_noisy_fleet_holds_the_rollout_until_it_is_fast`, and `noise_on_every_disk_does_not_delay_a_wave`
+**Second find.** The script still showed the bug in 1 of 12 runs on busy cores. 68 further runs of 0.4.0, beside steady and bursty CPU
+load, did not. Longer noise did, as a starved script would produce it: the median disk's median round then comes within a factor of 2 or 3 of the slow disk.
+A stall of all disks clears a suspicion in the same way. Noise leaves a disk quiet rounds, so the detector now also compares lower quartiles,
+against the fleet's lowest of the last 30 s. A new suspicion must still exceed 1.5 times the current median, or a lasting slowdown of all disks would suspect each.
+
+| Length of each burst of noise, about every 200 ms | Waves released by 0.4.0 | With the fix |
+|---|---|---|
+| 50 ms, as in the script | 0 of 68 | 0 of 8 |
+| 100 ms | 0 of 4 | Not run |
+| 150 ms | 1 of 4 | 0 of 8 |
+| 200 ms | 3 of 4 | 0 of 8 |
+
+These ran on four shared cores, with the data on tmpfs. The fix was a test build, and 0.4.0 its release build.
+A fleet that is late in most rounds for over 30 s, or throughout the settle time, still hides a disk that is no slower than the rest.
+
+**Tests.** `slow_disk_holds_the_rollout_while_the_others_*`, `stall_of_the_whole_fleet_does_not_clear_a_slow_disk`, `heavy_noise_or_a_lasting_slowdown_*`,
+`slow_disk_on_a_noisy_fleet_holds_the_rollout_until_it_is_fast`, and `noise_on_every_disk_does_not_delay_a_wave`
 against needless holds.

@@ -3,6 +3,9 @@
 //! The other detectors need a disk to stand out by far in consecutive rounds, so on a noisy fleet their findings come
 //! and go. The absence of a finding is no evidence of health. This one uses quantiles over seconds, which noise and
 //! stalls hardly move. It leads to no verdict.
+//!
+//! Noise raises a disk's median round and leaves it quiet rounds, which a slow disk lacks. So a disk's lower quartile is
+//! also compared with the fleet's quiet reference: the lowest that the median disk's lower quartile has recently been.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,10 +21,15 @@ use crate::state::{ClusterState, Evidence};
 const WINDOW_ROUND_COUNT: usize = 25;
 /// A disk in service is forgotten after this many rounds without a request, because it cannot be measured.
 const MAX_IDLE_ROUND_COUNT: u32 = 50;
-/// A suspected disk is cleared once its median round is at most this many times as late as that of the median disk.
+/// A suspected disk is cleared once its median round is at most this many times as late as that of the median disk,
+/// and its lower quartile at most this many times the quiet reference.
 const CLEARING_FACTOR: f64 = 2.0;
-/// Any other disk is suspected if three in four of its rounds exceed this factor.
+/// Any other disk is suspected if three in four of its rounds exceed the quiet reference by this factor.
 const SUSPICION_FACTOR: f64 = 3.0;
+/// Those rounds must also exceed the median disk's median round by this factor, because all disks may have slowed down.
+const CURRENT_REFERENCE_FACTOR: f64 = 1.5;
+/// The quiet reference is the lowest of this many rounds, which take 30 s. A shorter stall of the fleet clears no disk.
+const QUIET_REFERENCE_ROUND_COUNT: usize = 150;
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -80,13 +88,17 @@ struct DiskHistory {
 }
 
 #[derive(Default)]
-pub(super) struct LateDiskDetector(BTreeMap<NodeId, DiskHistory>);
+pub(super) struct LateDiskDetector {
+    histories: BTreeMap<NodeId, DiskHistory>,
+    /// The median disk's lower quartile in each of the latest rounds that measured a disk.
+    fleet_quartiles: VecDeque<Sample>,
+}
 
 impl LateDiskDetector {
     /// Returns the nodes that are suspected.
     pub fn finish_round(&mut self, cluster: &ClusterState, disks: &[DiskRound]) -> Vec<(NodeId, Evidence)> {
         for disk in disks.iter().filter(|disk| disk.request_count > 0 || disk.late_time_us > 0) {
-            let history = self.0.entry(disk.node).or_default();
+            let history = self.histories.entry(disk.node).or_default();
             history.samples.drain(..(history.samples.len() + 1).saturating_sub(WINDOW_ROUND_COUNT));
             history.samples.push_back(Sample {
                 late_share: disk.late_share,
@@ -101,40 +113,47 @@ impl LateDiskDetector {
         // No host waits for a node with a verdict, so its rounds prove nothing.
         for node in cluster.nodes.values() {
             if let Some(verdict) = node.degradation.filter(|verdict| verdict.evidence.is_statistical()) {
-                self.0.insert(
+                self.histories.insert(
                     node.record.id,
                     DiskHistory { suspicion: Some(verdict.evidence), ..Default::default() },
                 );
             }
         }
-        self.0.retain(|id, history| {
+        self.histories.retain(|id, history| {
             history.idle_round_count += 1;
             history.idle_round_count <= MAX_IDLE_ROUND_COUNT && cluster.nodes.contains_key(id)
         });
-        let measured = self.0.iter_mut().filter(|(_, history)| history.samples.len() == WINDOW_ROUND_COUNT);
-        let (measured, medians): (Vec<_>, Vec<_>) = measured
-            .map(|(id, history)| {
-                let median = Sample::find_median(history.samples.iter());
-                ((id, history), median)
-            })
-            .unzip();
-        let reference = Sample::find_median(medians.iter());
-        for ((id, history), median) in measured.into_iter().zip(medians) {
+        let measured =
+            self.histories.iter_mut().filter(|(_, history)| history.samples.len() == WINDOW_ROUND_COUNT);
+        let measured = Vec::from_iter(measured.map(|(id, history)| {
+            let median = Sample::find_median(history.samples.iter());
+            let quartile = Sample::find_lower_quartile(&history.samples);
+            (id, history, median, quartile)
+        }));
+        let reference = Sample::find_median(measured.iter().map(|(_, _, median, _)| median));
+        let quartiles = &mut self.fleet_quartiles;
+        if measured.is_empty() {
+            quartiles.clear();
+        } else {
+            quartiles.drain(..(quartiles.len() + 1).saturating_sub(QUIET_REFERENCE_ROUND_COUNT));
+            quartiles.push_back(Sample::find_median(measured.iter().map(|(.., quartile)| quartile)));
+        }
+        let quiet_reference =
+            Sample::summarize(quartiles.iter(), |values| values.into_iter().fold(f64::INFINITY, f64::min));
+        for (id, history, median, quartile) in measured {
             let symptom = cluster.nodes[id].observed.symptom;
             let disk = history.slowest_disk;
             history.suspicion = if symptom.is_some_and(|symptom| symptom.evidence.get_slow_disk().is_some())
                 || history.suspicion.is_some()
             {
-                median.find_evidence(reference, CLEARING_FACTOR, disk)
+                (median.find_evidence(reference, CLEARING_FACTOR, disk))
+                    .or_else(|| quartile.find_evidence(quiet_reference, CLEARING_FACTOR, disk))
             } else {
-                (Sample::find_lower_quartile(&history.samples).find_evidence(
-                    reference,
-                    SUSPICION_FACTOR,
-                    disk,
-                ))
-                .filter(|_| median.work_rate <= reference.work_rate * OVERLOAD_FACTOR)
+                (quartile.find_evidence(reference, CURRENT_REFERENCE_FACTOR, disk))
+                    .and(quartile.find_evidence(quiet_reference, SUSPICION_FACTOR, disk))
+                    .filter(|_| median.work_rate <= reference.work_rate * OVERLOAD_FACTOR)
             };
         }
-        self.0.iter().filter_map(|(id, history)| Some((*id, history.suspicion?))).collect()
+        self.histories.iter().filter_map(|(id, history)| Some((*id, history.suspicion?))).collect()
     }
 }

@@ -17,9 +17,19 @@ use crate::rollout_phases::{RUNNER, build_claim};
 impl Model {
     /// Gives each disk request 30 ms with a probability of 20%, and always on `slow_node`.
     fn run_with_disk_noise(&mut self, rng: &mut StdRng, slow_node: Option<usize>, duration: Duration) {
+        self.run_with_late_probability(rng, 0.2, slow_node, duration);
+    }
+
+    fn run_with_late_probability(
+        &mut self,
+        rng: &mut StdRng,
+        probability: f64,
+        slow_node: Option<usize>,
+        duration: Duration,
+    ) {
         for _ in 0..duration.as_millis() / 100 {
             for (index, node) in self.nodes.iter_mut().enumerate() {
-                let is_late = rng.random_bool(0.2) || slow_node == Some(index);
+                let is_late = rng.random_bool(probability) || slow_node == Some(index);
                 node.disk_latency = Some(Duration::from_millis(if is_late { 30 } else { 1 }));
             }
             self.run_for(Duration::from_millis(100));
@@ -65,6 +75,52 @@ fn slow_disk_on_a_noisy_fleet_holds_the_rollout_until_it_is_fast() {
 
         model.run_with_disk_noise(&mut rng, None, Duration::from_secs(60));
         assert_eq!(model.list_nodes_in_phase(Phase::Ready).len(), 1, "seed {seed}");
+    }
+}
+
+/// Restarts the first node of a rollout on a fleet whose requests are late with `probability`. Returns its index.
+fn restart_canary_under_noise(model: &mut Model, rng: &mut StdRng, probability: f64) -> usize {
+    model.run_with_late_probability(rng, probability, None, Duration::from_secs(10));
+    model.core.set_measurements(FleetMeasurements { has_load: true, ..Default::default() });
+    model.execute(Command::StartRollout(build_request(1, Default::default()))).unwrap();
+    model.restart_wave()[0]
+}
+
+#[test]
+fn slow_disk_holds_the_rollout_while_the_others_are_late_for_two_fifths_of_the_time() {
+    for seed in 0..8 {
+        let (mut model, mut rng) = (create_model(), StdRng::seed_from_u64(seed));
+        let index = restart_canary_under_noise(&mut model, &mut rng, 0.4);
+        model.run_with_late_probability(&mut rng, 0.4, Some(index), Duration::from_secs(60));
+        assert_eq!(model.list_nodes_in_phase(Phase::Pending).len(), 5, "seed {seed}");
+        model.run_with_late_probability(&mut rng, 0.4, None, Duration::from_secs(60));
+        assert_eq!(model.list_nodes_in_phase(Phase::Ready).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn stall_of_the_whole_fleet_does_not_clear_a_slow_disk() {
+    for seed in 0..8 {
+        let (mut model, mut rng) = (create_model(), StdRng::seed_from_u64(seed));
+        let index = restart_canary_under_noise(&mut model, &mut rng, 0.2);
+        for (probability, seconds) in [(0.2, 8), (1.0, 12), (0.2, 10)] {
+            model.run_with_late_probability(&mut rng, probability, Some(index), Duration::from_secs(seconds));
+        }
+        assert_eq!(model.list_nodes_in_phase(Phase::Pending).len(), 5, "seed {seed}");
+    }
+}
+
+#[test]
+fn heavy_noise_or_a_lasting_slowdown_of_every_disk_does_not_hold_the_rollout() {
+    for (seed, probability) in (0..8).flat_map(|seed| [(seed, 0.4), (seed, 1.0)]) {
+        let (mut model, mut rng) = (create_model(), StdRng::seed_from_u64(seed));
+        restart_canary_under_noise(&mut model, &mut rng, 0.4);
+        model.run_with_late_probability(&mut rng, probability, None, Duration::from_secs(15));
+        assert_eq!(
+            model.list_nodes_in_phase(Phase::Ready).len(),
+            1,
+            "seed {seed}, probability {probability}"
+        );
     }
 }
 
