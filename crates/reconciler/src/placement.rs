@@ -21,6 +21,8 @@ pub(crate) struct Placement {
     pub unwritten_bytes: u64,
     /// A delta may also take the space that the file system has beyond the node's capacity.
     pub is_delta: bool,
+    /// The volume can do without this delta, so it leaves that space to others.
+    pub is_optional: bool,
     /// Nodes that hold a member already.
     pub excluded_nodes: SmallVec<[NodeId; 8]>,
     /// Nodes whose failure domains and upgrade groups should be avoided.
@@ -121,11 +123,17 @@ impl Reservations {
             .is_some_and(|space| space.is_overcommitted() && space.free_bytes < copied_bytes)
     }
 
-    /// Whether `disk` can be allocated `added_bytes` more. A delta may also take the headroom beyond the capacity.
+    /// Returns how much more `disk` can be allocated. A delta may also take the headroom beyond the capacity.
+    pub fn get_available_bytes(&self, node: &Node, disk: DiskKey, is_delta: bool) -> u64 {
+        let storable_bytes =
+            node.get_disk_space(disk).filter(|_| is_delta).map_or(0, |space| space.storable_bytes);
+        storable_bytes
+            .saturating_sub(self.get_allocated_bytes(node, disk))
+            .max(self.get_free_bytes(node, disk))
+    }
+
     pub fn has_capacity(&self, node: &Node, disk: DiskKey, added_bytes: u64, is_delta: bool) -> bool {
-        let storable_bytes = node.get_disk_space(disk).map_or(0, |space| space.storable_bytes);
-        (is_delta && self.get_allocated_bytes(node, disk) + added_bytes <= storable_bytes)
-            || self.get_free_bytes(node, disk) >= added_bytes
+        self.get_available_bytes(node, disk, is_delta) >= added_bytes
     }
 
     /// Returns the least full disk of `node` that can take the member, whether or not the node is schedulable.
@@ -136,7 +144,7 @@ impl Reservations {
                 && placement.excluded_disk != Some(disk)
                 // A volume requires a delta at once, and would stall on it.
                 && !(placement.is_delta && node.is_disk_full(disk))
-                && self.has_capacity(node, disk, size_bytes, placement.is_delta)
+                && self.has_capacity(node, disk, size_bytes, placement.is_delta && !placement.is_optional)
         };
         node.iter_disks().filter(can_place).min_by_key(|&disk| self.get_disk_cost(node, disk, placement))
     }
@@ -284,6 +292,7 @@ pub fn build_placement(
         size_bytes: volume.get_record().size_bytes,
         unwritten_bytes: 0,
         is_delta: !is_full,
+        is_optional: false,
         // A member that this change removes still has its files on its node.
         excluded_nodes: members
             .iter()

@@ -3,6 +3,7 @@
 use voldrain_types::{FailureReason, Member, MemberHealth, MemberKind, Role, VolumeId};
 
 use super::decision::Change;
+use super::standing_deltas::{add_standing_delta, release_standing_deltas};
 use crate::disks::evacuation::{find_other_disk, is_relocating};
 use crate::failover::is_member_down_or_stuck;
 use crate::placement::{Reservations, place_member};
@@ -23,6 +24,16 @@ pub fn add_new_members(cluster: &mut ClusterState, id: VolumeId, change: &mut Ch
         add_member(cluster, id, members, MemberKind::Delta { start: None }, reason)
             || rebuild_in_place(cluster, id, members, |member| !member.is_full())
     });
+    if for_replica || for_delta {
+        let kind = if for_delta { MemberKind::Delta { start: None } } else { MemberKind::Full };
+        release_standing_deltas(cluster, id, members, kind);
+    }
+    if change.standing_delta.should_add && members.len() < MAX_MEMBER_COUNT {
+        add_standing_delta(cluster, id, members);
+    }
+    let now = cluster.now;
+    let missing_since = &mut cluster.observe_volume(id).standing_delta_missing_since;
+    *missing_since = change.standing_delta.is_missing.then(|| missing_since.unwrap_or(now));
     // A target on a hung disk still reports, which must not clear the failure of `add_restore_member`.
     let volume = &cluster.volumes[&id];
     let for_replica = for_replica

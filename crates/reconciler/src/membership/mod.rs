@@ -3,6 +3,7 @@
 mod additions;
 mod decision;
 mod resyncs;
+mod standing_deltas;
 
 use std::collections::BTreeSet;
 
@@ -68,7 +69,9 @@ impl Membership {
         if changes_record {
             assert_safe_roles(cluster, volume, &change.members);
         }
-        let adds_members = change.missing_delta_count > 0 || change.rebuild_reason.is_some();
+        let adds_members = change.missing_delta_count > 0
+            || change.rebuild_reason.is_some()
+            || change.standing_delta.should_add;
         let priority = if change.is_urgent {
             Priority::Urgent
         } else if change.initializes {

@@ -83,6 +83,9 @@ pub(crate) struct VolumeObservation {
     /// While its size is withheld: since when the target has had that size, and the time until the next check.
     pub growth_applied_at: Option<Timestamp>,
     pub growth_poll_interval: Duration,
+    /// Since when it has lacked a standing delta, and the time before which it gets none.
+    pub standing_delta_missing_since: Option<Timestamp>,
+    pub standing_delta_retry_at: Timestamp,
     /// The members to which each attached host has had a path. Linux keeps those paths while it is cut off.
     pub known_paths: SmallVec<[(HostId, ReplicaId); 3]>,
 }
