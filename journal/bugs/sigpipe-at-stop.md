@@ -4,10 +4,10 @@
 
 **Cause.** Linux sends commands in the application's thread without `MSG_NOSIGNAL`. A stopping node closed its sockets at once, so the next command was answered by a reset.
 
-**Fix.** A node that still has a target sends a FIN, and discards input for up to 1 s until the host closes, as a running node does. A drained node gets no application's commands. When a process dies its kernel sends the reset, which nothing on the node can prevent.
+**Fix.** A node that still has a target, or a host that has not read that its path is inaccessible, sends a FIN, and discards input for up to 1 s until the host closes, as a running node does. A drained node gets no application's commands. When a process dies its kernel sends the reset, which nothing on the node can prevent.
 
-**Wrong guess.** Asking whether the shard is retired: the shard of a host may own none of its volumes.
+**Wrong guess.** Asking whether the shard is retired: the shard of a host may own none of its volumes. Asking only whether a path is usable: a stopping node hands its targets over, and a slow host then still sends on the old path.
 
 **Cost.** Up to 1 s at such a stop, beside a host that does not answer.
 
-**Test.** `node_that_stops_does_not_reset_a_host_that_is_sending`.
+**Test.** `node_that_stops_does_not_reset_a_host_that_is_sending`, and `host_may_send_io_until_it_has_read_that_its_path_is_inaccessible`.

@@ -165,9 +165,15 @@ impl NvmeServer {
             .is_some_and(|current| current.identified_namespaces.contains_key(&nsid))
     }
 
-    /// Whether hosts may be sending I/O commands to this node.
-    pub fn has_usable_path(&self) -> bool {
-        self.volumes.values().any(|volume| volume.get_ana_state() != AnaState::Inaccessible)
+    /// Whether hosts may be sending I/O commands to this node. A host uses a path until it reads that it is inaccessible.
+    pub fn may_receive_io(&self) -> bool {
+        self.volumes.values().any(|volume| {
+            let mut associations = get_attachments(&volume.record)
+                .iter()
+                .filter_map(|attachment| self.find_working_association(attachment.host));
+            volume.get_ana_state() != AnaState::Inaccessible
+                || associations.any(|association| association.ana_log_read_at < volume.changed_at)
+        })
     }
 
     /// Returns the hosts whose last `HostConnection` output was `true`.

@@ -25,6 +25,15 @@ fn change_before_the_log_is_read_needs_no_second_notice_and_one_after_it_does() 
 }
 
 #[test]
+fn host_may_send_io_until_it_has_read_that_its_path_is_inaccessible() {
+    let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+    fixture.set_path_state(PathState::Inaccessible);
+    assert!(fixture.target.may_receive_io());
+    assert_eq!(fixture.fetch_ana_state(admin), AnaState::Inaccessible);
+    assert!(!fixture.target.may_receive_io());
+}
+
+#[test]
 fn volume_is_prepared_once_the_host_has_identified_it_and_then_read_the_log() {
     let mut fixture = Fixture::new();
     let admin = fixture.connect_host().admin;
