@@ -91,18 +91,17 @@ impl Cache {
         (cached.stamp == stamp && cached.checksum == checksum).then_some(&cached.data)
     }
 
-    /// Copies `data`, because a slice would retain its whole buffer.
+    /// `create_data` must return a buffer of one block, because a slice would retain its whole buffer.
     pub fn insert_block(
         &mut self,
         map: MapId,
         block: u64,
         stamp: SequenceNumber,
         checksum: u32,
-        data: &[u8],
+        create_data: impl FnOnce() -> Bytes,
     ) {
         if self.has_block_capacity {
-            self.blocks
-                .insert((map, block), CachedBlock { stamp, checksum, data: Bytes::copy_from_slice(data) });
+            self.blocks.insert((map, block), CachedBlock { stamp, checksum, data: create_data() });
         }
     }
 }

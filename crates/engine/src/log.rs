@@ -73,6 +73,15 @@ struct FrameContent {
 }
 
 impl FrameContent {
+    /// Returns an empty frame with the same allocations.
+    fn into_empty(mut self) -> Self {
+        self.descriptor.clear();
+        self.acknowledgements.clear();
+        let Self { descriptor, data, acknowledgements, .. } = self;
+        debug_assert!(data.is_empty(), "the write has taken the data");
+        Self { descriptor, data, acknowledgements, ..Self::default() }
+    }
+
     fn get_size_bytes(&self) -> u64 {
         get_prefix_bytes(self.descriptor.len()) + self.data_bytes
     }
@@ -98,6 +107,8 @@ pub struct Log {
     /// The position of the open frame.
     head: LogPosition,
     open_frame: FrameContent,
+    /// The allocations of a small finished frame, for the next open one.
+    spare_frame: FrameContent,
     /// When the open frame must be written, if it has a reason to be.
     write_time: Option<Timestamp>,
     /// The first one is in flight since `write_start_time`, if that is set.
@@ -138,6 +149,7 @@ impl Log {
             files: files.map(|(handle, length)| LogFile { handle, length, resized_length: None }),
             head,
             open_frame: FrameContent::default(),
+            spare_frame: FrameContent::default(),
             write_time: None,
             closed_frames: VecDeque::new(),
             write_start_time: None,
@@ -258,7 +270,7 @@ impl Log {
     }
 
     fn close_frame(&mut self, is_last: bool) {
-        let content = std::mem::take(&mut self.open_frame);
+        let content = std::mem::replace(&mut self.open_frame, std::mem::take(&mut self.spare_frame));
         let position = self.head;
         self.head = position.get_successor(content.get_size_bytes(), is_last);
         self.closed_bytes += content.data_bytes;
@@ -332,6 +344,9 @@ impl Log {
         {
             let Acknowledgement { replica, volume, index } = acknowledgements[acknowledgements.len() - 1];
             events.push_back(StoreEvent::ReplicaDurable { replica, volume, index });
+        }
+        if content.descriptor.capacity() <= BLOCK_BYTES as usize {
+            self.spare_frame = content.into_empty();
         }
     }
 

@@ -29,6 +29,8 @@ use crate::older_view::{OlderView, Versions};
 use crate::read_retry::IMMEDIATE_READ_ATTEMPTS;
 use crate::view::{Lookup, Piece, Source, View};
 
+/// A longer read is usually part of a sequential pass, which would only displace the blocks of small reads.
+const MAX_CACHED_READ_BLOCKS: u64 = 32;
 /// Limits of one scan result, beside its `max_bytes`.
 const MAX_SCAN_CHANGES: usize = 512;
 const MAX_SCAN_LOOKUPS: usize = 16_384;
@@ -363,8 +365,16 @@ impl Query {
                     replica.has_weak_checksums = true;
                 }
             }
-            if self.kind.is_immediate() {
-                context.devices.cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
+            if self.kind.is_immediate() && get_length(&self.blocks) <= MAX_CACHED_READ_BLOCKS {
+                let own_buffer = self.fetched.get(&address).filter(|buffer| buffer.len() == BLOCK_SIZE);
+                let create_data = || own_buffer.cloned().unwrap_or_else(|| Bytes::copy_from_slice(data));
+                context.devices.cache.insert_block(
+                    self.map,
+                    piece.blocks.start,
+                    piece.stamp,
+                    checksum,
+                    create_data,
+                );
             }
         }
         is_intact
