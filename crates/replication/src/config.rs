@@ -46,6 +46,8 @@ pub enum Safeguard {
     SourcePositions,
     /// A copy replaces a block whose stamp is lost only if its source covers that stamp.
     LostStampCoverage,
+    /// A target whose replica has gaps fetches the blocks of a read first.
+    FetchBeforeRead,
 }
 
 #[derive(Clone, Debug)]

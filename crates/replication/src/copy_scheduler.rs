@@ -4,6 +4,8 @@
 //! requested ahead to hide the sources' latency. Their replies wait here, and are installed one by one as the
 //! disk's budget allows, which follows the latency of host I/O.
 //!
+//! The copies that a volume waits for ignore both disks' budgets. Fetches, for which a read waits, also need no slot.
+//!
 //! A disk that hangs, or on which a copy waits for space, is *stalled*. It gets no further copies, and those that it
 //! has count against no limit, so it neither delays the other disks nor fills the memory.
 
@@ -15,7 +17,8 @@ use rustc_hash::FxHashMap;
 use voldrain_storage::{Extent, LogIndex, Urgency};
 use voldrain_types::{BLOCK_SIZE, DiskKey, ReplicaId, Timestamp, VolumeId};
 
-use crate::catch_up::{get_copy_urgency, is_additional_replica};
+use crate::block_source::{CopyEnv, CopyOptions};
+use crate::catch_up::{CatchUp, get_copy_urgency, is_additional_replica};
 use crate::context::Context;
 use crate::message::ScanReply;
 use crate::volume::Volume;
@@ -27,6 +30,8 @@ const MAX_INSTALL_INTERVAL: Duration = Duration::from_millis(250);
 /// The size of a copy under `move_bytes_per_second`, and the unused time that it may make up for: one tick.
 const PACED_COPY_BYTES: usize = 64 << 10;
 const MAX_PACING_CREDIT: Duration = Duration::from_millis(50);
+/// No fetch starts while its disk has this many fetches and repairs that are not durable.
+const MAX_UNDURABLE_FETCH_COUNT: usize = 256;
 
 struct Limits {
     /// The copies that are requested and not installed.
@@ -67,10 +72,13 @@ struct ReceivedCopy {
 
 #[derive(Default)]
 pub(crate) struct CopyScheduler {
-    /// Volumes that may have something to copy. Repairs come first, then the fewest in-sync members, then the
-    /// fewest copies in flight.
+    /// Volumes that may have something to copy. Repairs and immediate copies come first, then the fewest in-sync
+    /// members, then the fewest copies in flight.
     queue: BTreeSet<(usize, usize, VolumeId)>,
     requested_tags: Vec<(u64, DiskKey)>,
+    /// The volumes with a fetch to request, and the tags of the requested fetches.
+    fetching_volumes: BTreeSet<VolumeId>,
+    fetch_tags: BTreeSet<u64>,
     /// The urgent ones come first.
     received_copies: VecDeque<ReceivedCopy>,
     last_install_at: Timestamp,
@@ -79,12 +87,16 @@ pub(crate) struct CopyScheduler {
     /// A reply has arrived or a slot has become free since `advance_copies` last ran.
     has_pending_event: bool,
     undurable_indexes: VecDeque<(ReplicaId, LogIndex)>,
-    /// The same for repairs, which are installed at once. Only those that nothing waits for are limited.
+    /// The same for repairs and fetches, which are installed at once. Repairs that a read waits for have no limit.
     undurable_repairs: VecDeque<(ReplicaId, LogIndex)>,
 }
 
 fn get_urgency(context: &Context, volume: &Volume) -> Urgency {
-    get_copy_urgency(context, &volume.record, volume.replica.id)
+    get_copy_urgency(context, &volume.record, &volume.replica)
+}
+
+fn split_volume<'a>(context: &'a mut Context, volume: &'a mut Volume) -> (&'a mut CatchUp, CopyEnv<'a>) {
+    (&mut volume.catch_up, CopyEnv { context, record: &volume.record, replica: &mut volume.replica })
 }
 
 /// Returns the limit on the volume's copies, which applies only while they restore no redundancy.
@@ -95,14 +107,18 @@ fn find_bandwidth_limit(context: &Context, volume: &Volume) -> Option<NonZeroU64
 impl CopyScheduler {
     pub fn enqueue(&mut self, context: &Context, volume: &Volume) {
         if volume.catch_up.has_work(context, &volume.replica) && !volume.catch_up.is_blocked() {
-            let priority =
-                if volume.catch_up.has_repairs() { 0 } else { 1 + volume.record.count_in_sync_members() };
+            let is_first =
+                volume.catch_up.repairs.has_work() || get_urgency(context, volume) == Urgency::Immediate;
+            let priority = if is_first { 0 } else { 1 + volume.record.count_in_sync_members() };
             self.queue.insert((priority, volume.catch_up.get_copy_count(), volume.record.id));
+        }
+        if volume.catch_up.fetches.has_work() {
+            self.fetching_volumes.insert(volume.record.id);
         }
     }
 
     pub fn has_waiting_work(&self) -> bool {
-        !self.queue.is_empty() || !self.received_copies.is_empty()
+        !self.queue.is_empty() || !self.received_copies.is_empty() || !self.fetching_volumes.is_empty()
     }
 
     pub fn has_pending_event(&self) -> bool {
@@ -110,16 +126,26 @@ impl CopyScheduler {
     }
 
     pub fn is_requested(&self, tag: u64) -> bool {
-        self.requested_tags.iter().any(|(requested, _)| *requested == tag)
+        self.requested_tags.iter().any(|(requested, _)| *requested == tag) || self.fetch_tags.contains(&tag)
+    }
+
+    fn forget_request(&mut self, tag: u64) {
+        self.requested_tags.retain(|(requested, _)| *requested != tag);
+        self.fetch_tags.remove(&tag);
+    }
+
+    fn count_undurable_repairs(&self, context: &Context, disk: DiskKey) -> usize {
+        self.undurable_repairs.iter().filter(|(id, _)| context.store.get_disk(*id) == disk).count()
     }
 
     /// Takes the reply to the request `tag`. `volume` is `None` if it has been removed since.
     pub fn handle_reply(&mut self, volume: Option<&Volume>, tag: u64, reply: Option<ScanReply>) {
         self.has_pending_event = true;
         let Some(volume) = volume else {
-            return self.requested_tags.retain(|(requested, _)| *requested != tag);
+            return self.forget_request(tag);
         };
-        let is_urgent = volume.catch_up.is_repair(tag)
+        let is_urgent = volume.catch_up.repairs.has_request(tag)
+            || self.fetch_tags.contains(&tag)
             || reply.as_ref().is_none_or(|reply| reply.result.extents.is_empty());
         let copy = ReceivedCopy { volume: volume.record.id, tag, reply, is_urgent };
         match is_urgent {
@@ -157,6 +183,7 @@ impl CopyScheduler {
         if self.has_waiting_work() {
             let limits = Limits::new(context, self.list_stalled_disks(context));
             self.install_copies(context, volumes, &limits, &mut changed_volumes);
+            self.request_fetches(context, volumes);
             self.request_copies(context, volumes, &limits, &mut changed_volumes);
         }
         changed_volumes
@@ -192,7 +219,7 @@ impl CopyScheduler {
         changed_volumes: &mut Vec<VolumeId>,
     ) {
         while let Some(copy) = self.take_installable_copy(context, volumes, limits) {
-            self.requested_tags.retain(|(requested, _)| *requested != copy.tag);
+            self.forget_request(copy.tag);
             let Some(volume) = volumes.get_mut(&copy.volume) else { continue };
             if let Some((limit, reply)) = find_bandwidth_limit(context, volume).zip(copy.reply.as_ref()) {
                 let byte_count: usize = reply.result.extents.iter().map(Extent::get_data_length).sum();
@@ -200,14 +227,10 @@ impl CopyScheduler {
                     self.next_paced_request_at.max(context.now.saturating_sub(MAX_PACING_CREDIT))
                         + Duration::from_secs_f64(byte_count as f64 / limit.get() as f64);
             }
-            let is_repair = volume.catch_up.is_repair(copy.tag);
-            let index = volume.catch_up.handle_reply(
-                context,
-                &volume.record,
-                &mut volume.replica,
-                copy.tag,
-                copy.reply,
-            );
+            let is_repair = volume.catch_up.repairs.has_request(copy.tag)
+                || volume.catch_up.fetches.has_request(copy.tag);
+            let (catch_up, mut env) = split_volume(context, volume);
+            let index = catch_up.handle_reply(&mut env, copy.tag, copy.reply);
             // A failed replica ignores the copy, so no event would free its slot.
             let index = index.filter(|_| !volume.replica.is_failed());
             self.undurable_repairs
@@ -219,6 +242,21 @@ impl CopyScheduler {
             volume.replica.has_status_change = true;
             changed_volumes.push(copy.volume);
             self.enqueue(context, volume);
+        }
+    }
+
+    fn request_fetches(&mut self, context: &mut Context, volumes: &mut FxHashMap<VolumeId, Volume>) {
+        for id in std::mem::take(&mut self.fetching_volumes) {
+            let Some(volume) = volumes.get_mut(&id).filter(|volume| !volume.replica.is_failed()) else {
+                continue;
+            };
+            let disk = context.store.get_disk(volume.replica.id);
+            if self.count_undurable_repairs(context, disk) >= MAX_UNDURABLE_FETCH_COUNT {
+                self.fetching_volumes.insert(id);
+                continue;
+            }
+            let (catch_up, mut env) = split_volume(context, volume);
+            self.fetch_tags.extend(std::iter::from_fn(|| catch_up.start_fetch(&mut env)));
         }
     }
 
@@ -240,21 +278,22 @@ impl CopyScheduler {
             let is_paced = find_bandwidth_limit(context, volume).is_some();
             let copy_bytes =
                 if is_paced { limits.copy_bytes.min(PACED_COPY_BYTES) } else { limits.copy_bytes };
-            // More requests would hold the slots of volumes that lack a replica.
-            let is_at_depth_limit = volume.catch_up.get_copy_count() > 0
-                && (is_paced
-                    || (get_urgency(context, volume) == Urgency::Deferrable
-                        && self.requested_tags.len() >= limits.request_count / 2));
+            let (urgency, copy_count) = (get_urgency(context, volume), volume.catch_up.get_copy_count());
+            let is_at_depth_limit = match urgency {
+                // No budget limits the reads of the source.
+                Urgency::Immediate => copy_count >= limits.install_count,
+                // More requests would hold the slots of volumes that lack a replica.
+                _ if is_paced => copy_count > 0,
+                Urgency::Deferrable => {
+                    copy_count > 0 && self.requested_tags.len() >= limits.request_count / 2
+                }
+                Urgency::Normal => false,
+            };
             let disk = context.store.get_disk(volume.replica.id);
-            let is_at_repair_limit = volume.catch_up.has_only_unawaited_repairs()
-                && self
-                    .undurable_repairs
-                    .iter()
-                    .filter(|(id, _)| context.store.get_disk(*id) == disk)
-                    .count()
-                    >= context.config.copy_count;
+            let is_at_repair_limit = volume.catch_up.repairs.has_only_unawaited_work()
+                && self.count_undurable_repairs(context, disk) >= context.config.copy_count;
             // A host read may wait for a repair, which needs no space to be read.
-            let can_repair = volume.catch_up.has_repairs()
+            let can_repair = volume.catch_up.repairs.has_work()
                 && volume.replica.get_state(context).is_some_and(|state| state.gaps.is_empty())
                 && !context.disk_monitors.is_hung(disk)
                 && self.requested_tags.iter().filter(|(_, other)| *other == disk).count()
@@ -268,7 +307,8 @@ impl CopyScheduler {
                 deferred_keys.push(key);
                 continue;
             }
-            match volume.catch_up.start_copy(context, &volume.record, &mut volume.replica, copy_bytes) {
+            let (catch_up, mut env) = split_volume(context, volume);
+            match catch_up.start_copy(&mut env, CopyOptions { max_bytes: copy_bytes, urgency }) {
                 Some(tag) => {
                     self.requested_tags.push((tag, disk));
                     self.enqueue(context, volume);

@@ -4,6 +4,7 @@
 //! invariants (I1 to I10) that the comments in this crate refer to.
 
 mod block_limit;
+mod block_source;
 mod catch_up;
 mod config;
 mod context;

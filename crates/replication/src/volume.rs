@@ -9,7 +9,8 @@ use voldrain_types::{
     ReplicaStatus, Role, Timestamp, VolumeId, VolumeRecord,
 };
 
-use crate::catch_up::{CatchUp, is_repair_scan};
+use crate::block_source::is_repair_scan;
+use crate::catch_up::CatchUp;
 use crate::context::{Context, ServedScan};
 use crate::conversion::Conversion;
 use crate::history_check::HistoryCheck;
@@ -167,7 +168,7 @@ impl Volume {
             if member.role.is_required() {
                 self.replica.cancel_deferred_comparison(context);
             }
-            self.catch_up.set_backfilling(member.is_backfilling(), self.replica.get_state(context));
+            self.catch_up.backfill.set_enabled(member.is_backfilling(), self.replica.get_state(context));
             self.replica.has_status_change |= member.is_backfilling();
         }
         for start in record.iter_delta_starts() {
@@ -286,11 +287,11 @@ impl Volume {
     /// so it trusts no single source either, which may have been rebuilt from a misplaced one.
     pub fn needs_ballot(&self, context: &Context, tag: u64, reply: &ScanReply) -> bool {
         reply.result.has_weak_checksums == Some(true)
-            || self.catch_up.is_repair(tag) && context.store.has_weak_checksums(self.replica.id)
+            || self.catch_up.repairs.has_request(tag) && context.store.has_weak_checksums(self.replica.id)
     }
 
     pub fn check_copy(&mut self, context: &mut Context, tag: u64, source: ReplicaId, reply: ScanReply) {
-        let is_repair = self.catch_up.is_repair(tag);
+        let is_repair = self.catch_up.repairs.has_request(tag);
         self.conversion.check_copy(context, (&self.record, &self.replica), tag, (source, reply), is_repair);
     }
 
@@ -326,12 +327,12 @@ impl Volume {
     /// Queues the repair of the blocks that a scan of this replica found corrupt, and the conversion of those with weak
     /// checksums. Removes the corrupt blocks beyond the end of the volume from `result`.
     pub fn handle_corrupt_blocks(&mut self, now: Timestamp, scan: &ServedScan, result: &mut ScanResult) {
-        let is_suppressed = is_repair_scan(scan.mode) && now < self.catch_up.repairs_suppressed_until;
+        let is_suppressed = is_repair_scan(scan.mode) && now < self.catch_up.repairs.suppressed_until;
         for extent in
             result.extents.iter().filter(|extent| !is_suppressed && extent.content == ExtentContent::Corrupt)
         {
             tracing::warn!(volume = %self.record.name, blocks = ?extent.blocks, "blocks failed their checksum");
-            self.catch_up.request_repair(extent.blocks.clone());
+            self.catch_up.repairs.request_repair(extent.blocks.clone());
             self.replica.has_status_change = true;
         }
         if let Some(first) = result.extents.first().filter(|_| result.has_weak_checksums == Some(true)) {
@@ -351,16 +352,17 @@ impl Volume {
 
     fn has_lost_blocks(&self, context: &Context) -> bool {
         self.replica.get_state(context).is_some()
-            && (self.catch_up.has_repairs() || context.store.find_lost_blocks(self.replica.id, 0).is_some())
+            && (self.catch_up.repairs.has_work()
+                || context.store.find_lost_blocks(self.replica.id, 0).is_some())
     }
 
     /// Leaves room in the queue for the repairs that reads wait for.
     fn request_lost_blocks(&mut self, context: &Context) {
-        while let Some(first_block) = self.next_lost_block.filter(|_| self.catch_up.has_repair_capacity()) {
+        while let Some(first_block) = self.next_lost_block.filter(|_| self.catch_up.repairs.has_capacity()) {
             let blocks = context.store.find_lost_blocks(self.replica.id, first_block);
             self.next_lost_block = blocks.as_ref().map(|blocks| blocks.end);
             self.replica.has_status_change |=
-                blocks.is_some_and(|blocks| self.catch_up.request_repair(blocks));
+                blocks.is_some_and(|blocks| self.catch_up.repairs.request_repair(blocks));
         }
     }
 
@@ -380,7 +382,7 @@ impl Volume {
             target.advance(env);
             target.get_urgent_deadline(env)
         });
-        self.catch_up.lost_blocks.clear();
+        self.catch_up.repairs.lost_blocks.clear();
         self.conversion.read_verdicts.clear();
         let state = match self.target.as_ref().filter(|target| !target.is_stopped()) {
             Some(target) => target.get_path_state(),

@@ -46,9 +46,7 @@ pub fn run_catch_up_faults(settings: Settings) -> Result<Coverage, Failure> {
     for round in 0..=ROUND_COUNT {
         world.set_loading(true);
         world.run_for(Duration::from_secs(1))?;
-        let replicas = world.get_volume(0).expect("the volume exists").replicas;
-        let is_member = |index: &usize| replicas.iter().any(|replica| replica.node == get_node_name(*index));
-        let mut members = Vec::from_iter((0..settings.node_count).filter(is_member));
+        let mut members = world.list_member_nodes();
         members.shuffle(&mut world.environment.random);
         let (destination, sources) = (members[0], &members[1..]);
         world.kill_node(destination);

@@ -266,6 +266,7 @@ impl World {
 
     /// Ends every fault. Nodes whose disk failed, or that were told to shut down, are restarted.
     pub fn stop_faults(&mut self) {
+        self.set_copies_dropped(false);
         tracing::info!(time = ?self.environment.now, "faults stop");
         let settings = self.environment.settings;
         self.heal_network();

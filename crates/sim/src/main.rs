@@ -7,7 +7,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use voldrain_sim::{
     Coverage, Settings, init_logging, run_catch_up_faults, run_disk_loss, run_patch_cycle, run_random_faults,
-    run_recovery_commands, run_replica_moves, run_several_disks, run_store_rollbacks,
+    run_recovery_commands, run_replica_moves, run_restore_faults, run_several_disks, run_store_rollbacks,
 };
 
 #[global_allocator]
@@ -56,6 +56,9 @@ struct Arguments {
     /// Delay, restart and corrupt a replica while it catches up. Odd seeds roll back its sources instead.
     #[arg(long, group = "scenario")]
     catch_up_faults: bool,
+    /// Apply faults while a volume serves during its restore. Odd seeds also lose a disk.
+    #[arg(long, group = "scenario")]
+    restore_faults: bool,
 }
 
 fn main() -> ExitCode {
@@ -72,6 +75,7 @@ fn main() -> ExitCode {
         }
         Arguments { several_disks: true, .. } => run_several_disks,
         Arguments { catch_up_faults: true, .. } => run_catch_up_faults,
+        Arguments { restore_faults: true, .. } => run_restore_faults,
         _ => run_random_faults,
     };
     let run_seed = |index| {

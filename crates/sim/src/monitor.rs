@@ -8,8 +8,8 @@ use uuid::Uuid;
 use voldrain_history::{Checker, ViolationKind};
 use voldrain_storage::ReplicaState;
 use voldrain_types::{
-    Epoch, MembershipVersion, NodeId, Position, ReplicaId, Role, RunId, SequenceNumber, StoreRevision,
-    VolumeId, VolumeRecord,
+    Epoch, Member, MembershipVersion, NodeId, Position, ReplicaId, Role, RunId, SequenceNumber,
+    StoreRevision, VolumeId, VolumeRecord,
 };
 
 use crate::allowed_losses::AllowedLosses;
@@ -25,6 +25,8 @@ pub struct Coverage {
     pub dropped_replica_count: u64,
     pub delta_count: u64,
     pub restore_count: u64,
+    /// Reports of a target that serves during its restore.
+    pub serving_restore_count: u64,
     pub catch_up_bytes: u64,
     pub repaired_block_count: u64,
     pub store_rollback_count: u64,
@@ -54,6 +56,7 @@ impl std::ops::AddAssign for Coverage {
         self.dropped_replica_count += other.dropped_replica_count;
         self.delta_count += other.delta_count;
         self.restore_count += other.restore_count;
+        self.serving_restore_count += other.serving_restore_count;
         self.catch_up_bytes += other.catch_up_bytes;
         self.repaired_block_count += other.repaired_block_count;
         self.store_rollback_count += other.store_rollback_count;
@@ -83,6 +86,8 @@ pub struct Monitor {
     pub records: BTreeMap<VolumeId, Arc<VolumeRecord>>,
     /// The volumes whose deletion was committed, whatever became of the store.
     pub deleted_volumes: BTreeSet<VolumeId>,
+    /// The volumes of which a target has reported `TargetStatus::can_fetch_blocks`.
+    pub fetching_volumes: BTreeSet<VolumeId>,
     /// The (host index, volume) pairs that a detach or a deletion was submitted for. Their requests may fail.
     pub revoked_attachments: BTreeSet<(usize, Uuid)>,
     /// The operator may accept a loss, and several disks of a volume may be rolled back.
@@ -188,12 +193,19 @@ impl Monitor {
         });
         let required_count = record.iter_required_members().count();
         let has_full_member = record.iter_required_members().any(|member| member.is_full());
+        // Only a restore may do without one, and it keeps every member that may hold a write.
+        let is_kept = |member: &Member| record.members.iter().any(|other| other.replica == member.replica);
+        let is_complete_restore = self.fetching_volumes.contains(&record.id)
+            && (previous.members.iter())
+                .filter(|member| member.is_full() || member.get_delta_start().is_some())
+                .all(is_kept);
         // A salvage may start from one member, and acknowledges nothing until enough are required.
         let needs_min_copies = record.is_initialized() && !record.is_salvaging();
         let min_required_count = if needs_min_copies { usize::from(record.min_copies) } else { 1 };
-        self.require(required_count >= min_required_count && has_full_member, || {
-            format!("I3: too few required members in {record:?}")
-        });
+        self.require(
+            required_count >= min_required_count && (has_full_member || is_complete_restore),
+            || format!("I3: too few required members in {record:?}"),
+        );
         self.observe_rebuilds_in_place(&previous, &record);
         let is_new_epoch = record.epoch > previous.epoch;
         self.coverage.switchover_count += u64::from(is_new_epoch && record.handoff_node.is_some());

@@ -56,8 +56,18 @@ fn run_fault_phases(mut world: World, rollback_probability: f64) -> Result<Cover
 pub fn run_disk_loss(settings: Settings) -> Result<Coverage, Failure> {
     let mut world = start_loaded_world(settings)?;
     let lost_node = world.environment.random.random_range(0..settings.node_count);
+    lose_disk_amid_faults(&mut world, lost_node, FAULTS_PER_PHASE / 2)?;
+    Ok(world.get_coverage())
+}
+
+pub(crate) fn lose_disk_amid_faults(
+    world: &mut World,
+    lost_node: usize,
+    earlier_fault_count: usize,
+) -> Result<(), Failure> {
+    let settings = world.environment.settings;
     world.allows_recovery = false;
-    world.inject_faults(FAULTS_PER_PHASE / 2, lost_node)?;
+    world.inject_faults(earlier_fault_count, lost_node)?;
     world.lose_disk(lost_node);
     let restart_probability = *[0.0, 0.5, 1.0].choose(&mut world.environment.random).expect("not empty");
     for index in 0..settings.node_count {
@@ -74,8 +84,7 @@ pub fn run_disk_loss(settings: Settings) -> Result<Coverage, Failure> {
     world.run_for(Duration::from_secs(10))?;
     world.check_waiting_volumes(lost_node)?;
     world.declare_disk_lost(lost_node)?;
-    world.check_recovery()?;
-    Ok(world.get_coverage())
+    world.check_recovery()
 }
 
 /// Patches every node, in random waves whose nodes lose power together as soon as they are retired.

@@ -82,7 +82,7 @@ pub struct MemberStatus {
 ///
 /// A change of roles is safe if its transaction is conditional on both, and every member that is
 /// required afterwards is `Ready` here or was required before; and, if it drops a member, at least
-/// `min_copies` of those that remain are `Ready`, one of them a full replica.
+/// `min_copies` of those that remain are `Ready`, one of them a full replica unless `can_fetch_blocks` is set.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TargetStatus {
     pub volume: VolumeId,
@@ -101,6 +101,16 @@ pub struct TargetStatus {
     pub is_stalled: bool,
     /// The members that a restore or a salvage cannot use, because they may belong to an abandoned history.
     pub unproven_replicas: Vec<ReplicaId>,
+    /// In `TargetPhase::Restoring`: the target's replica is not required, and members supply the blocks that it lacks. So
+    /// the target serves once `min_copies` other members are ready, even if all of them are deltas.
+    pub can_fetch_blocks: bool,
+}
+
+impl TargetStatus {
+    /// Whether the target has served in this epoch, and does not wait for a restore now.
+    pub fn is_serving(&self) -> bool {
+        self.phase == TargetPhase::Serving || (self.can_fetch_blocks && self.activation_time.is_some())
+    }
 }
 
 /// A node's view of one of its replicas.

@@ -15,7 +15,7 @@ pub(crate) use self::decision::iter_path_holders;
 use self::decision::{Change, decide_change};
 use self::resyncs::ResyncScheduler;
 use crate::RecordKey;
-use crate::redundancy::find_shortfall;
+use crate::redundancy::{can_continue_on_deltas, find_shortfall};
 use crate::state::{ClusterState, Priority, Volume};
 
 #[derive(Default)]
@@ -161,7 +161,9 @@ fn assert_safe_roles(cluster: &ClusterState, volume: &Volume, members: &[Member]
             record.id
         );
     }
-    if record.iter_required_members().any(|member| !is_required_in(members, member.replica)) {
+    if record.iter_required_members().any(|member| !is_required_in(members, member.replica))
+        && !can_continue_on_deltas(cluster, volume, members, |_| false)
+    {
         assert_eq!(
             find_shortfall(cluster, volume, members, |_| false),
             None,

@@ -4,7 +4,7 @@
 
 use voldrain_api::limits::MAX_NQN_BYTES;
 use voldrain_types::control::{Hello, Inventory};
-use voldrain_types::{MAX_NAME_BYTES, NodeId, Role, StoreRevision, VolumeRecord};
+use voldrain_types::{MAX_NAME_BYTES, Member, NodeId, Role, StoreRevision, VolumeRecord};
 
 use super::reported::{copy_member_disks, get_version, list_reported_records};
 use super::reused_ids::{remove_reused_hosts, renumber_reused_nodes};
@@ -247,11 +247,15 @@ fn isolate_diverged_replica(cluster: &mut ClusterState, node: NodeId, reported: 
     }
 }
 
-/// Replaces the store's record by `saved`, unless that has no in-sync replica on a known node.
+/// Replaces the store's record by `saved`, unless that has neither an in-sync replica nor a restore on a known node.
 fn replace_volume(cluster: &mut ClusterState, saved: StoredVolume, needs_all_nodes: bool) {
     let (id, mut record) = (saved.record.id, VolumeRecord::clone(&saved.record));
+    // A target that serves during its restore has no in-sync replica.
+    let is_source = |member: &&Member| {
+        member.role == Role::InSync || (saved.record.count_in_sync_members() == 0 && member.is_full())
+    };
     record.members.retain(|member| cluster.nodes.contains_key(&member.node));
-    let Some(in_sync) = record.members.iter().find(|member| member.role == Role::InSync) else {
+    let Some(source) = record.members.iter().find(is_source) else {
         // The store's record is outdated, so its members must not confirm it.
         if cluster.volumes.contains_key(&id) {
             cluster.set_needs_all_nodes(id, true, Priority::Urgent);
@@ -259,7 +263,7 @@ fn replace_volume(cluster: &mut ClusterState, saved: StoredVolume, needs_all_nod
         return;
     };
     if record.find_member(record.target_node).is_none() {
-        record.target_node = in_sync.node;
+        record.target_node = source.node;
     }
     let has_lost_members = record.members.len() < saved.record.members.len();
     claim_namespaces(cluster, &mut record);

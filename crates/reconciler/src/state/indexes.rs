@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use voldrain_api::{self as api, VolumeHealth};
-use voldrain_types::{HostId, Member, Role, TargetPhase, VolumeId, VolumeRecord};
+use voldrain_types::{HostId, Member, Role, VolumeId, VolumeRecord};
 
 use super::host::Host;
 use super::node::{Node, NodeIndex};
@@ -235,7 +235,7 @@ impl ClusterState {
             || (self.is_target_running(volume)
                 // In a mass loss a node stays suspect for long, and its last report is outdated.
                 && self.nodes[&record.target_node].is_reachable()
-                && status.is_some_and(|status| status.phase == TargetPhase::Serving && !status.is_stalled));
+                && status.is_some_and(|status| status.is_serving() && !status.is_stalled));
         let is_stalled = record
             .iter_required_members()
             .any(|member| volume.is_member_faulty(member) || self.nodes[&member.node].is_offline());

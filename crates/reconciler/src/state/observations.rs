@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use voldrain_api::NodeState;
 use voldrain_types::control::{CredentialStatus, DeletionOrder, DiskHealth, NodeStatistics, Report};
-use voldrain_types::{DiskKey, HostId, NodeId, ReplicaStatus, TargetPhase, TargetStatus, VolumeId};
+use voldrain_types::{DiskKey, HostId, NodeId, ReplicaStatus, TargetStatus, VolumeId};
 
 use super::ClusterState;
 use super::degradation::{Degradation, Symptom};
@@ -239,7 +239,7 @@ impl ClusterState {
             return None;
         }
         let mut pause = None;
-        if status.phase == TargetPhase::Serving && !volume.has_served() {
+        if status.is_serving() && !volume.has_served() {
             volume.observed.served_epoch = Some(status.epoch);
             let kind = if volume.get_move().is_some() {
                 PauseKind::Switchover

@@ -270,6 +270,11 @@ impl Volume {
         versions.is_some_and(|(version, status)| status.membership_version >= version)
     }
 
+    /// Whether the target of this epoch reports `TargetStatus::can_fetch_blocks`.
+    pub fn can_fetch_blocks(&self) -> bool {
+        self.get_epoch_status().is_some_and(|status| status.can_fetch_blocks)
+    }
+
     /// Whether the target is missing blocks, which it may copy from any member, stale ones included.
     pub fn is_restoring(&self) -> bool {
         let target = self.get_target_member();

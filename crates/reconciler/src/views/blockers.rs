@@ -174,7 +174,12 @@ pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String
             record.members.iter().filter(|member| predicate(member)).map(|member| member.node),
         )
     };
-    if volume.health == VolumeHealth::Degraded {
+    if volume.health == VolumeHealth::Degraded && volume.can_fetch_blocks() {
+        let target = cluster.get_node_name(record.target_node);
+        return Some(format!(
+            "no replica is in sync; the target on {target} serves while it copies the blocks that it lacks"
+        ));
+    } else if volume.health == VolumeHealth::Degraded {
         let nodes = list_nodes(&|member| member.is_full() && member.role != Role::InSync);
         let backfilling = list_nodes(&Member::is_backfilling);
         if let Some(description) = describe_missing_source(cluster, volume) {

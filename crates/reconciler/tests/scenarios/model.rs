@@ -639,6 +639,7 @@ impl Model {
             committed: None,
             is_stalled: false,
             unproven_replicas: Vec::new(),
+            can_fetch_blocks: false,
             volume: record.id,
             epoch: record.epoch,
             membership_version: record.membership_version,

@@ -11,8 +11,10 @@ use std::time::Duration;
 use voldrain_storage::{ALL_BLOCKS, Extent, ExtentContent, LogIndex, Record, ScanMode, ScanResult};
 use voldrain_types::{Position, ReplicaId, SequenceNumber, Timestamp, VolumeRecord};
 
+use super::{CopyJob, CopyStart};
+use crate::block_source::{CopyEnv, CopyOptions};
 use crate::context::Context;
-use crate::message::ScanRequest;
+use crate::message::{ScanReply, ScanRequest};
 use crate::replica::Replica;
 
 /// The size of the extents in which blocks with lost stamps are installed.
@@ -24,6 +26,8 @@ const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct Salvage {
     /// The end of the gaps that this salvage fills.
     pub gap_end: Position,
+    /// See `CatchUp::last_copies`.
+    last_copies: Vec<(ReplicaId, SequenceNumber)>,
     finished_sources: Vec<ReplicaId>,
     /// The source that is being scanned, and its next block.
     cursor: Option<(ReplicaId, u64)>,
@@ -36,9 +40,10 @@ pub(super) struct Salvage {
 }
 
 impl Salvage {
-    pub fn new(gap_end: Position) -> Self {
+    pub fn new(gap_end: Position, last_copies: Vec<(ReplicaId, SequenceNumber)>) -> Self {
         Self {
             gap_end,
+            last_copies,
             finished_sources: Vec::new(),
             cursor: None,
             pending_tag: None,
@@ -48,7 +53,7 @@ impl Salvage {
     }
 
     /// Requests the next scan and returns its tag. Once every member is scanned, discards the gaps instead.
-    pub fn advance(
+    fn request_scan(
         &mut self,
         context: &mut Context,
         record: &VolumeRecord,
@@ -88,7 +93,7 @@ impl Salvage {
 
     /// Whether `result` shows an unreadable map page of `target`, and another full member could run the salvage. That
     /// member could not copy the page's blocks from here, and a copy into the page would fail `target` at each start.
-    pub fn awaits_own_page(&self, record: &VolumeRecord, target: ReplicaId, result: &ScanResult) -> bool {
+    fn awaits_own_page(&self, record: &VolumeRecord, target: ReplicaId, result: &ScanResult) -> bool {
         result.has_read_error
             && self.cursor.is_some_and(|(source, _)| source == target)
             && record.members.iter().any(|member| member.is_full() && member.replica != target)
@@ -96,14 +101,11 @@ impl Salvage {
 
     /// Whether the scan that returned `result` must be repeated, because its corrupt blocks may be intact. Unreadable
     /// data keeps its stamp, so all such blocks of a source share one timeout, unless it is among `last_copies`.
-    pub fn needs_retry(
-        &mut self,
-        now: Timestamp,
-        result: &ScanResult,
-        last_copies: &[(ReplicaId, SequenceNumber)],
-    ) -> bool {
-        let is_last_copy =
-            last_copies.iter().any(|(replica, _)| self.cursor.is_some_and(|(source, _)| source == *replica));
+    fn needs_retry(&mut self, now: Timestamp, result: &ScanResult) -> bool {
+        let is_last_copy = self
+            .last_copies
+            .iter()
+            .any(|(replica, _)| self.cursor.is_some_and(|(source, _)| source == *replica));
         let has_lost_stamp = result
             .extents
             .iter()
@@ -114,12 +116,11 @@ impl Salvage {
         self.critical_error_since.or(start).is_some_and(|start| now < start + READ_ERROR_TIMEOUT)
     }
 
-    pub fn install_result(
+    fn install_result(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
         result: ScanResult,
-        last_copies: &[(ReplicaId, SequenceNumber)],
     ) -> LogIndex {
         let (source, _) = self.cursor.expect("a scan was requested");
         (self.cursor, self.critical_error_since) = (Some((source, result.next_block)), None);
@@ -127,7 +128,7 @@ impl Salvage {
             self.finished_sources.push(source);
             self.first_read_error_at = None;
         }
-        let lost_stamp = match last_copies.iter().find(|(member, _)| *member == source) {
+        let lost_stamp = match self.last_copies.iter().find(|(member, _)| *member == source) {
             // Writeback waits for a page that may be intact.
             _ if source == replica.id && result.has_read_error => None,
             Some((_, max_stamp)) => Some(*max_stamp),
@@ -152,5 +153,20 @@ impl Salvage {
             }
         }
         replica.submit(context, Record::Install { extents, progress: None, source: None })
+    }
+}
+
+impl CopyJob for Salvage {
+    fn start_copy(&mut self, env: &mut CopyEnv, options: CopyOptions) -> CopyStart {
+        let tag = self.request_scan(env.context, env.record, env.replica, options.max_bytes);
+        tag.map_or(CopyStart::Idle, |tag| CopyStart::Requested { tag })
+    }
+
+    fn handle_reply(&mut self, env: &mut CopyEnv, _: u64, reply: Option<ScanReply>) -> Option<LogIndex> {
+        self.pending_tag = None;
+        let result = reply?.result;
+        let is_usable = !self.awaits_own_page(env.record, env.replica.id, &result)
+            && !self.needs_retry(env.context.now, &result);
+        is_usable.then(|| self.install_result(env.context, env.replica, result))
     }
 }

@@ -231,7 +231,7 @@ impl Conversion {
                     let disputed_blocks = ballot.list_rejected_blocks(false);
                     for &block in &disputed_blocks {
                         tracing::warn!(volume = %record.name, block, "replicas have different data with the same checksum");
-                        replica.has_status_change |= catch_up.request_repair(block..block + 1);
+                        replica.has_status_change |= catch_up.repairs.request_repair(block..block + 1);
                     }
                     self.install_step(context, replica, reply, &disputed_blocks);
                 }

@@ -174,7 +174,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 StoreEvent::BlocksUnreadable { replica, volume, blocks } => {
                     self.with_volume(volume, |volume, _| {
                         if volume.replica.id == replica {
-                            if !volume.catch_up.request_repair(blocks) {
+                            if !volume.catch_up.repairs.request_repair(blocks) {
                                 volume.next_lost_block = Some(0);
                             }
                             volume.replica.has_status_change = true;

@@ -227,7 +227,7 @@ impl Target {
         let needs_comparison = env.replica.get_state(env.context).is_some_and(ReplicaState::needs_comparison);
         let is_unproven = |replica: &ReplicaId| {
             (*replica == env.replica.id && needs_comparison)
-                || env.catch_up.unproven_sources.contains(replica)
+                || env.catch_up.get_unproven_sources().contains(replica)
                 || self.members.iter().any(|member| {
                     member.record.replica == *replica && member.is_unproven && !member.is_complete()
                 })

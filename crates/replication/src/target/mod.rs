@@ -14,6 +14,7 @@ mod log;
 mod member;
 mod membership;
 mod read_path;
+mod restore;
 mod salvage;
 mod status;
 mod wait_sources;
@@ -78,6 +79,8 @@ pub(crate) struct Target {
     rate_limiter: RateLimiter,
     /// By `Direction`.
     flows: [Flow; 2],
+    /// See `TargetStatus::can_fetch_blocks`.
+    can_fetch_blocks: bool,
     pub has_status_change: bool,
     reported_status: Option<TargetStatus>,
 }
@@ -109,6 +112,7 @@ impl Target {
             reported_position: None,
             rate_limiter: RateLimiter::default(),
             flows: Default::default(),
+            can_fetch_blocks: false,
             has_status_change: true,
             reported_status: None,
         };
@@ -152,7 +156,10 @@ impl Target {
             Stage::AwaitingHandoff(_) => PathState::NonOptimized,
             // A salvage that starts again may merge other blocks, so hosts wait until its history is recorded.
             Stage::Running(Admission::Open)
-                if self.record.is_initialized() && !self.record.is_salvaging() && !self.is_restoring() =>
+                if self.record.is_initialized()
+                    && !self.record.is_salvaging()
+                    && (!self.is_restoring()
+                        || (self.can_fetch_blocks && self.activation.duration.is_some())) =>
             {
                 PathState::Optimized { epoch: self.record.epoch }
             }
@@ -239,7 +246,8 @@ impl Target {
                 self.commit(env, durable);
             }
             self.set_unproven_replicas(self.list_unproven_sources(env));
-            let is_serving = durable.is_some() && !self.is_restoring();
+            self.check_restore_sources(env);
+            let is_serving = durable.is_some() && !self.is_blocked_by_restore();
             if is_serving && self.activation.duration.is_none() && !self.awaits_abandoned_member(env) {
                 self.finish_activation(env);
             }

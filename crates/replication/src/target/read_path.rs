@@ -11,6 +11,7 @@ use voldrain_types::quorum::find_common_position;
 use voldrain_types::{HostError, HostId, Timestamp};
 
 use super::host_io::{BLOCK_BYTES, RequestTimes, get_covering_blocks};
+use super::restore::fetch_missing_blocks;
 use super::{Target, TargetEnv};
 use crate::Safeguard;
 use crate::catch_up::CatchUp;
@@ -61,10 +62,10 @@ impl Read {
     /// Queues the repair of `corrupt_blocks`, and returns the state in which the read waits.
     fn request_repairs(&mut self, env: &mut TargetEnv, corrupt_blocks: &[u64]) -> ReadState {
         env.replica.has_status_change = true;
-        env.catch_up.note_awaited_blocks(&get_covering_blocks(&self.bytes));
+        env.catch_up.repairs.note_awaited_blocks(&get_covering_blocks(&self.bytes));
         let queued_count = corrupt_blocks
             .iter()
-            .take_while(|block| env.catch_up.request_repair(**block..**block + 1))
+            .take_while(|block| env.catch_up.repairs.request_repair(**block..**block + 1))
             .count();
         let Some(&first) = corrupt_blocks[..queued_count].first() else {
             return ReadState::AwaitingRepairCapacity;
@@ -78,8 +79,8 @@ impl Read {
     fn is_due(&self, catch_up: &CatchUp) -> bool {
         match self.state {
             ReadState::Held => true,
-            ReadState::Repairing => !catch_up.is_repairing(&get_covering_blocks(&self.bytes)),
-            ReadState::AwaitingRepairCapacity => catch_up.has_repair_capacity(),
+            ReadState::Repairing => !catch_up.repairs.is_repairing(&get_covering_blocks(&self.bytes)),
+            ReadState::AwaitingRepairCapacity => catch_up.repairs.has_capacity(),
             ReadState::Reading | ReadState::Voting | ReadState::Finished(_) => false,
         }
     }
@@ -269,7 +270,7 @@ impl Target {
 
     /// Requests barriers, starts reads, and answers those that are confirmed.
     pub(super) fn advance_reads(&mut self, env: &mut TargetEnv) {
-        env.catch_up.lost_blocks.iter().for_each(|block| self.queues.reads.note_lost_block(*block));
+        env.catch_up.repairs.lost_blocks.iter().for_each(|block| self.queues.reads.note_lost_block(*block));
         for verdict in env.conversion.read_verdicts.drain(..) {
             if let Ok(index) =
                 self.queues.reads.queue.binary_search_by_key(&verdict.store_tag, |read| read.store_tag)
@@ -303,10 +304,13 @@ impl Target {
     }
 
     pub(super) fn start_reads(&mut self, env: &mut TargetEnv, turn: Turn) -> TurnOutcome {
-        if self.queues.reads.queue.is_empty() || self.get_committed().is_none() || self.is_restoring() {
+        if self.queues.reads.queue.is_empty()
+            || self.get_committed().is_none()
+            || self.is_blocked_by_restore()
+        {
             return TurnOutcome::Finished;
         }
-        let resource = env.get_read_resource();
+        let (resource, is_restoring) = (env.get_read_resource(), self.is_restoring());
         let (context, flow) = (&mut *env.context, &mut self.flows[Direction::Read as usize]);
         let now = context.now;
         let quantum_end = flow.usage.get_bytes(now) + context.credits.get_quantum_bytes();
@@ -321,7 +325,14 @@ impl Target {
         if context.credits.record_request(now, self.record.id, class) {
             context.credits.get_window(resource).mark_contended(now);
         }
-        for read in self.queues.reads.queue.iter_mut().filter(|read| read.is_due(env.catch_up)) {
+        for read in &mut self.queues.reads.queue {
+            let blocks = get_covering_blocks(&read.bytes);
+            if !read.is_due(env.catch_up)
+                || (is_restoring && !fetch_missing_blocks(env, self.log.committed, &blocks))
+            {
+                continue;
+            }
+            let context = &mut *env.context;
             // The quantum matters only beside other volumes, and each turn scans the queue from its start.
             if flow.waiting_since.is_some() && flow.usage.get_bytes(now) >= quantum_end {
                 return TurnOutcome::Yielded;
@@ -339,7 +350,7 @@ impl Target {
             flow.usage.add_request(now, length_bytes);
             read.state = ReadState::Reading;
             context.reads.insert(read.store_tag, (self.record.id, resource, charge));
-            context.store.start_read(read.store_tag, env.replica.id, get_covering_blocks(&read.bytes));
+            context.store.start_read(read.store_tag, env.replica.id, blocks);
         }
         TurnOutcome::Finished
     }

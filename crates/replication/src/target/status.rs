@@ -37,6 +37,7 @@ impl Target {
             committed: self.reported_position.map(|(position, _)| position),
             is_stalled: self.stage == Stage::Running(Admission::Stalled),
             unproven_replicas: self.activation.unproven_replicas.clone(),
+            can_fetch_blocks: phase == TargetPhase::Restoring && self.can_fetch_blocks,
         };
         if self.reported_status.as_ref() != Some(&status) {
             self.reported_status = Some(status.clone());

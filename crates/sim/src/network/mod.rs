@@ -103,6 +103,8 @@ pub struct Network {
     pub max_delay: Duration,
     /// Added to the delay of each scan, and of its reply.
     pub scan_delay: Duration,
+    /// See `World::set_copies_dropped`.
+    pub drops_copies: bool,
     /// Pairs of source and destination between which nothing passes.
     pub blocked_pairs: BTreeSet<(Machine, Machine)>,
     /// Machines whose replication and NVMe connections pass nothing.
@@ -126,6 +128,7 @@ impl Network {
             now: Timestamp::ZERO,
             max_delay,
             scan_delay: Duration::ZERO,
+            drops_copies: false,
             blocked_pairs: BTreeSet::new(),
             blocked_data_ports: BTreeSet::new(),
             silent_machines: BTreeSet::new(),
@@ -287,6 +290,13 @@ impl Network {
     }
 
     fn push_packet(&mut self, socket: Socket, packet: Packet) {
+        if let Packet::Data(Message::Request(Request::Scan { scan, .. })) = &packet
+            && self.drops_copies
+            && matches!(scan.mode, voldrain_storage::ScanMode::Changes { .. })
+            && (scan.max_bytes as usize) < voldrain_types::MAX_TRANSFER_BYTES
+        {
+            return;
+        }
         let mut transferred_at = self.reserve_bandwidth(socket, packet.get_size_bytes());
         if let Some(pair) = self.find_peer_machine(socket).zip(self.find_peer_machine(socket.get_peer())) {
             transferred_at += self.loss.transmit(pair, &mut self.random);

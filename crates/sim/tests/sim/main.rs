@@ -15,6 +15,7 @@ mod low_redundancy;
 mod noisy_fleet;
 mod overload;
 mod random;
+mod restores;
 mod safeguards;
 mod salvage;
 mod scenarios;

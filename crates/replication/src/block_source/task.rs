@@ -5,11 +5,11 @@ use std::ops::Range;
 use voldrain_storage::{Extent, ExtentContent, Gap, ScanMode, ScanResult};
 use voldrain_types::{Member, Position, ReplicaId, Role, SequenceNumber, VolumeRecord};
 
-use super::sources::{CorruptWrite, SourceHistory};
+use super::history::{CorruptWrite, SourceHistory};
 use crate::message::{ScanReply, ScanRequest};
 
 #[derive(Clone, Copy)]
-pub(super) enum Task {
+pub(crate) enum Task {
     /// Copies the writes above `after` and up to `end`. Several sources may each cover a part of them.
     FillGap { after: SequenceNumber, end: Position },
     /// Copies corrupt blocks from a complete replica that has reached `committed`.
@@ -30,8 +30,17 @@ pub(crate) fn is_repair_scan(mode: ScanMode) -> bool {
 }
 
 impl Task {
+    pub fn is_repair(self) -> bool {
+        matches!(self, Self::Repair { .. } | Self::RepairWrite { .. })
+    }
+
+    /// Whether `member` is a delta that starts after the first missing write, and so can only say that it lacks it.
+    pub fn precedes_delta(self, member: &Member) -> bool {
+        matches!((self, member.get_delta_start()), (Self::FillGap { after, .. }, Some(start)) if after < start.sequence)
+    }
+
     /// Returns the task with which to ask `source`, given the latest write of the first block if that is corrupt.
-    pub fn adapt_to_source(self, source: &Member, write: Option<CorruptWrite>) -> Self {
+    pub(super) fn adapt_to_source(self, source: &Member, write: Option<CorruptWrite>) -> Self {
         match (self, write) {
             (Self::Repair { committed }, Some(write)) if source.role != Role::InSync => {
                 Self::RepairWrite { committed, write, accepts_holes: source.role == Role::Syncing }

@@ -8,7 +8,7 @@ use crate::context::Context;
 
 /// The latest write of a block that a complete replica has reported corrupt.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct CorruptWrite {
+pub(crate) struct CorruptWrite {
     pub stamp: SequenceNumber,
     /// The block has no later write up to this number.
     pub covered_through: SequenceNumber,
