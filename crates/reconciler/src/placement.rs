@@ -13,6 +13,10 @@ use crate::lost_members::is_member_lost;
 use crate::state::{ClusterState, Node, Volume};
 
 const SAMPLE_SIZE: usize = 16;
+/// Smaller clusters are scanned whole.
+const MIN_SAMPLED_NODE_COUNT: usize = 2 * SAMPLE_SIZE + 1;
+/// In a sampled cluster, a node takes more rebuilds than this only if the others have as many.
+const MAX_PREFERRED_REBUILD_COUNT: u64 = 4;
 
 #[derive(Clone, Default)]
 pub(crate) struct Placement {
@@ -23,6 +27,8 @@ pub(crate) struct Placement {
     pub is_delta: bool,
     /// The volume can do without this delta, so it leaves that space to others.
     pub is_optional: bool,
+    /// The node should not receive many other copies, even if it is the least full.
+    pub is_spread_rebuild: bool,
     /// Nodes that hold a member already.
     pub excluded_nodes: SmallVec<[NodeId; 8]>,
     /// Nodes whose failure domains and upgrade groups should be avoided.
@@ -197,7 +203,7 @@ pub fn choose_node(
     reservations: &Reservations,
 ) -> Option<Location> {
     let node_count = cluster.index.node_ids.len();
-    if node_count > 2 * SAMPLE_SIZE {
+    if node_count >= MIN_SAMPLED_NODE_COUNT {
         let sample: [NodeId; SAMPLE_SIZE] =
             std::array::from_fn(|_| cluster.index.node_ids[cluster.rng.random_range(0..node_count)]);
         if let Some((node, Penalty::NONE)) =
@@ -222,9 +228,15 @@ pub fn find_best_node(
     let mut best = None;
     for node in ids.filter_map(|id| cluster.nodes.get(&id)) {
         let id = node.record.id;
-        let delta_count = if placement.is_delta { node.index.delta_count } else { 0 };
+        let busy_count = match placement {
+            Placement { is_delta: true, .. } => node.index.delta_count,
+            Placement { is_spread_rebuild: true, .. } => {
+                node.index.out_of_sync_count / MAX_PREFERRED_REBUILD_COUNT
+            }
+            _ => 0,
+        };
         let cost =
-            (delta_count, reservations.get_fill(node, placement.size_bytes).to_bits(), node.index.load_iops);
+            (busy_count, reservations.get_fill(node, placement.size_bytes).to_bits(), node.index.load_iops);
         // Most nodes would lose even without a drawback, so their disks and domains are not examined.
         if best.is_some_and(|(best_rank, _)| best_rank <= (Penalty::NONE, false, cost))
             || !node.is_schedulable()
@@ -293,6 +305,7 @@ pub fn build_placement(
         unwritten_bytes: 0,
         is_delta: !is_full,
         is_optional: false,
+        is_spread_rebuild: false,
         // A member that this change removes still has its files on its node.
         excluded_nodes: members
             .iter()
@@ -320,8 +333,10 @@ pub fn place_member(
     kind: MemberKind,
 ) -> Option<Location> {
     let volume = &cluster.volumes[&id];
-    let (placement, reservations) =
-        (build_placement(cluster, volume, members, kind), Reservations::default());
+    let is_spread_rebuild =
+        kind == MemberKind::Full && cluster.index.node_ids.len() >= MIN_SAMPLED_NODE_COUNT;
+    let placement = Placement { is_spread_rebuild, ..build_placement(cluster, volume, members, kind) };
+    let reservations = Reservations::default();
     // A move to a node that the host is connected to needs no new connection.
     let record = volume.get_record();
     let host = record

@@ -14,7 +14,9 @@ use crate::placement::{Placement, Reservations, find_best_node};
 use crate::replica_moves::{build_move_placement, can_move_replica_from, start_replica_move};
 use crate::state::{ClusterState, MoveReason, Node, Volume};
 
-const MAX_MOVES_PER_NODE: usize = 4;
+/// A node moves this many replicas at a time, or one for every `NODES_PER_MOVE` nodes. Their other replicas are sources too.
+const MIN_MOVE_LIMIT: usize = 4;
+const NODES_PER_MOVE: usize = 4;
 /// After a pass that found no destination, each of whose attempts may have scanned all nodes.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -72,7 +74,7 @@ fn evacuate_disks(cluster: &mut ClusterState, id: NodeId) -> bool {
     let waiting = leaving().filter(|volume| can_move_replica_from(volume, id) && !is_rebuilding(volume));
     let mut unplaced = Vec::new();
     for volume in Vec::from_iter(waiting.map(|volume| volume.get_record().id)) {
-        if move_count >= MAX_MOVES_PER_NODE {
+        if move_count >= MIN_MOVE_LIMIT.max(cluster.index.node_ids.len() / NODES_PER_MOVE) {
             return true;
         }
         match start_replica_move(cluster, volume, id, &[], "its disk is evacuated") {

@@ -9,8 +9,8 @@ use crate::drain::dry_run::collect_volumes;
 use crate::placement::{Reservations, find_best_node};
 use crate::replica_moves::{build_move_placement, can_move_replica};
 
-/// Bounds both the copies in progress and the placements of one pass, each of which scans all nodes.
-const MAX_COPY_COUNT: usize = 64;
+/// Bounds the placements of one pass, each of which scans all nodes. This many copies may be in progress, or one for each node.
+const MAX_PLACEMENT_COUNT: usize = 64;
 
 impl Pass<'_> {
     /// Returns the volumes that are being copied out of `wave`. The drain deals with those that cannot be.
@@ -37,7 +37,8 @@ impl Pass<'_> {
         }
         let pending_percents = rollout.list_pending_percents();
         let mut reservations = Reservations::default();
-        for volume in enclosed.into_iter().take(MAX_COPY_COUNT.saturating_sub(copying.len())) {
+        let free_count = MAX_PLACEMENT_COUNT.max(cluster.index.node_ids.len()).saturating_sub(copying.len());
+        for volume in enclosed.into_iter().take(free_count.min(MAX_PLACEMENT_COUNT)) {
             let record = volume.get_record();
             let source = iter_full_replica_nodes(volume).find(|node| *node != record.target_node);
             let source = source.unwrap_or(record.target_node);

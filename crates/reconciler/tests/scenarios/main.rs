@@ -32,6 +32,7 @@ mod random_commands;
 mod random_faults;
 mod random_rollouts;
 mod reactions;
+mod rebuilds;
 mod replica_moves;
 mod restored_records;
 mod retirement;
