@@ -155,7 +155,11 @@ fn complete_replica_serves_beside_two_erased_disks_after_a_restore_of_the_store(
         (0..2).for_each(|node| world.erase_disk(node));
         world.restore_store(voldrain_sim::RestoreKind::Detected);
         (0..3).for_each(|node| world.start_node(node));
-        world.run_for(seconds(40)).unwrap();
+        // A volume of real size is not copied before the controller's next decision.
+        world.set_copies_dropped(true);
+        world.run_for(seconds(10)).unwrap();
+        world.set_copies_dropped(false);
+        world.run_for(seconds(30)).unwrap();
         let message = get_message(&world);
         assert!(
             !message.contains("no replica is known to hold"),
