@@ -32,6 +32,11 @@ const PACED_COPY_BYTES: usize = 64 << 10;
 const MAX_PACING_CREDIT: Duration = Duration::from_millis(50);
 /// No fetch starts while its disk has this many fetches and repairs that are not durable.
 const MAX_UNDURABLE_FETCH_COUNT: usize = 256;
+/// Above this round trip the network is congested, and the requested bytes fall with the square of the ratio.
+const MAX_UNCONGESTED_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// The limits under the worst congestion. A single slot would let one late source delay a repair.
+const MIN_COPY_BYTES: usize = 16 << 10;
+const MIN_REQUEST_COUNT: usize = 4;
 
 struct Limits {
     /// The copies that are requested and not installed.
@@ -45,7 +50,7 @@ struct Limits {
 impl Limits {
     fn new(context: &Context, stalled_disks: Vec<DiskKey>) -> Self {
         let (copy_count, copy_bytes) = (context.config.copy_count, context.config.copy_bytes);
-        if context.now < context.last_foreground_at + FOREGROUND_WINDOW {
+        let limits = if context.now < context.last_foreground_at + FOREGROUND_WINDOW {
             Self {
                 request_count: copy_count * 4,
                 install_count: copy_count,
@@ -54,7 +59,16 @@ impl Limits {
             }
         } else {
             Self { request_count: copy_count * 2, install_count: copy_count, copy_bytes, stalled_disks }
-        }
+        };
+        limits.reduce_for_round_trip(context.links.round_trips.get_common_peak(context.now))
+    }
+
+    fn reduce_for_round_trip(self, round_trip: Duration) -> Self {
+        let share = MAX_UNCONGESTED_ROUND_TRIP.div_duration_f64(round_trip).min(1.0).powi(2);
+        let total_bytes = ((self.request_count * self.copy_bytes) as f64 * share) as usize;
+        let copy_bytes = (total_bytes / self.request_count).max(MIN_COPY_BYTES).min(self.copy_bytes);
+        let request_count = (total_bytes / copy_bytes).max(MIN_REQUEST_COUNT).min(self.request_count);
+        Self { request_count, copy_bytes, ..self }
     }
 
     fn is_stalled(&self, disk: DiskKey) -> bool {
@@ -322,5 +336,28 @@ impl CopyScheduler {
             }
         }
         self.queue.extend(deferred_keys);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requested_bytes_fall_as_the_round_trip_shows_congestion() {
+        let reduce = |milliseconds| {
+            let limits = Limits {
+                request_count: 32,
+                install_count: 8,
+                copy_bytes: 256 << 10,
+                stalled_disks: Vec::new(),
+            };
+            let limits = limits.reduce_for_round_trip(Duration::from_millis(milliseconds));
+            (limits.request_count, limits.copy_bytes >> 10)
+        };
+        assert_eq!(
+            [0, 50, 100, 200, 400, 5000].map(reduce),
+            [(32, 256), (32, 256), (32, 64), (32, 16), (8, 16), (4, 16)]
+        );
     }
 }
