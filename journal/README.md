@@ -21,7 +21,6 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Starting an epoch in one sync](activation.md)
 - [Catch-up by block stamps, pulled by the receiver](block-stamps.md)
 - [Read confirmation against a read lease](read-lease.md)
-- [A growth waits for every node](two-phase-growth.md)
 - [Volume histories](volume-histories.md)
 - [A copy's log record names how far its source had come](copy-sources.md)
 - [A copy whose source has a corrupt block](corrupt-source.md)
@@ -81,6 +80,7 @@ Each entry records one design decision: the problem, every option with its numbe
 
 - [Wave planning](wave-planning.md)
 - [Upgrade groups](upgrade-groups.md)
+- [Standing deltas](standing-deltas.md)
 - [Pacing and committing a drain](drain-pacing.md)
 - [Retirement belongs to a label](retirement-by-label.md)
 - [Replica moves](replica-moves.md)
@@ -100,7 +100,6 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Recovering from a restored control store](store-rollback.md)
 - [The newest record wins](saved-records.md)
 - [Tagged formats, checksums in the store, and the migration](tagged-formats.md)
-- [One comparison for the blocks of 0.2.0](checksum-conversion.md)
 - [Web page: plain modules on the public API](web-page.md)
 
 ## Hosts and Kubernetes

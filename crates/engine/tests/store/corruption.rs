@@ -469,7 +469,7 @@ fn entry_that_was_in_flight_beside_that_of_a_corrupt_log_frame_is_kept_for_a_sal
     );
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the intact entry is lost")]
 fn entry_that_was_in_flight_beside_an_epoch_start_in_a_corrupt_log_frame_is_kept_for_a_salvage() {
@@ -551,7 +551,7 @@ fn delta_whose_creation_is_in_a_corrupt_log_frame_copies_no_earlier_write() {
     assert_eq!(list_delta_gaps_after_hole(1), []);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the delta copies the whole volume")]
 fn delta_whose_start_is_in_a_corrupt_log_frame_copies_no_earlier_write() {

@@ -224,7 +224,7 @@ fn bad_sector_in_the_data_of_a_frame_affects_only_the_replica_of_that_write() {
     assert_eq!(unaffected_counts, [4; 2]);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a replica that is created later has failed too")]
 fn unreadable_log_fails_only_a_replica_that_has_no_other_copy() {

@@ -213,7 +213,7 @@ fn uncommitted_overwrites_that_exceed_the_headroom_of_a_full_disk_become_durable
     }
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the fence waits for space")]
 fn fence_passes_the_overwrites_that_wait_for_the_headroom_of_a_full_disk() {

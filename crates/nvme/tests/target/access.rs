@@ -317,14 +317,14 @@ fn delayed_connect_that_its_host_has_abandoned_is_no_conflict() {
     check_abandoned_connect(Duration::from_millis(10));
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the host counts as its own clone")]
 fn delayed_connect_whose_close_is_delayed_further_is_no_conflict() {
     check_abandoned_connect(Duration::from_millis(500));
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the host counts as its own clone")]
 fn delayed_bytes_of_an_abandoned_association_are_no_conflict() {

@@ -257,7 +257,7 @@ fn member_that_was_rolled_back_on_another_machine_waits_for_the_delta() {
     model.assert_volume_waits(epoch, "node-3");
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the volume continues from an outdated record")]
 fn two_nodes_that_were_rolled_back_on_other_machines_are_no_witnesses() {
@@ -442,7 +442,7 @@ fn volume_that_is_created_as_most_nodes_fail_serves_only_once_a_quorum_has_saved
     }
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a namespace identifier that the store lacks is used again")]
 fn namespace_that_was_attached_as_most_nodes_failed_is_not_reused_after_a_rollback() {
@@ -462,7 +462,7 @@ fn namespace_that_was_attached_as_most_nodes_failed_is_not_reused_after_a_rollba
     }
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "an empty volume takes the name of one that the store lacks")]
 fn name_is_not_reused_after_a_rollback_beside_half_of_the_nodes_that_were_cut_off() {
@@ -484,7 +484,7 @@ fn name_is_not_reused_after_a_rollback_beside_half_of_the_nodes_that_were_cut_of
     assert!(result.is_err(), "an empty volume takes the name of one that the store lacks");
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the salvaged volume waits again")]
 fn salvaged_volume_stays_exempt_from_the_wait_after_a_restart_of_the_controller() {
@@ -594,7 +594,7 @@ fn name_is_not_reused_after_a_rollback_to_a_store_without_volumes() {
     assert!(model.get_volume().ready);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "an empty volume takes the name of one that the store lacks")]
 fn name_is_not_reused_after_a_rollback_to_before_the_absent_nodes_joined() {

@@ -152,7 +152,7 @@ fn volume_that_awaits_a_comparison_beside_a_rolled_back_member_keeps_its_growth(
     assert_eq!(roll_back_command_with_a_member(build_growth(2 * VOLUME_SIZE)).size_bytes, 2 * VOLUME_SIZE);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the detached host is attached again")]
 fn volume_that_awaits_a_comparison_beside_a_rolled_back_member_keeps_its_detach() {

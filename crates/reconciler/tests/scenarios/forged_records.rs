@@ -33,14 +33,14 @@ fn check_forged_record(claims_replica: bool) {
     );
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the leader has adopted a record that no leader wrote")]
 fn record_holder_cannot_change_a_volume_of_other_nodes_after_a_restore() {
     check_forged_record(false);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the leader has adopted a record that no leader wrote")]
 fn record_holder_cannot_claim_a_volume_of_other_nodes_after_a_restore() {

@@ -267,7 +267,7 @@ fn create_mismatched_volume() -> Model {
     model
 }
 
-/// See the known issues in README.md. The report does not say which replica differs, so either may.
+/// See docs/known-issues.md. The report does not say which replica differs, so either may.
 #[test]
 #[should_panic(expected = "a failover serves a replica that may differ")]
 fn failover_serves_no_replica_that_may_differ() {

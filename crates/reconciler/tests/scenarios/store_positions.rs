@@ -85,7 +85,7 @@ fn restored_leader_that_has_just_started_admits_no_node_while_others_may_still_r
     }
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the snapshot lacks the positions that node-3 has")]
 fn restored_leader_admits_no_node_while_one_that_joined_later_may_reconnect() {

@@ -361,7 +361,7 @@ fn cut_power_beside_absent_node_of_release_0_3_0() -> Model {
     model
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the volume waits for an unrelated node")]
 fn volume_resumes_after_a_power_loss_beside_an_absent_node_of_release_0_3_0() {
@@ -382,7 +382,7 @@ fn wait_for_a_node_of_release_0_3_0_ends_with_its_report_or_an_override() {
     }
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "timeout: the volume fails over")]
 fn dead_member_of_three_nodes_fails_over_after_a_cold_start() {
@@ -392,7 +392,7 @@ fn dead_member_of_three_nodes_fails_over_after_a_cold_start() {
     model.wait_until("the volume fails over", |model| model.get_counters().failover_count > 0);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the volume waits for a retired node")]
 fn volume_on_the_control_plane_of_four_nodes_resumes_after_a_power_loss_beside_a_retired_node() {
@@ -403,7 +403,7 @@ fn volume_on_the_control_plane_of_four_nodes_resumes_after_a_power_loss_beside_a
     assert!(model.get_volume().ready, "the volume waits for a retired node");
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "timeout: the volume fails over")]
 fn dead_member_fails_over_after_a_cold_start_beside_a_restarted_member() {
@@ -432,7 +432,7 @@ fn check_rollback_beside_last_node(mut model: Model, continue_volume: impl Fn(&m
     model.assert_volume_waits(epoch, "node-2");
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the volume continues from an outdated record")]
 fn rollback_to_before_an_override_of_the_quorum_waits_for_the_last_node() {
@@ -524,7 +524,7 @@ fn salvage_waits_for_the_witnesses_only_while_a_quorum_of_them_is_reachable() {
     model.wait_until("the salvage has ended", |model| model.get_volume().ready);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the volume continues from an outdated record")]
 fn rollback_to_before_a_salvage_without_a_quorum_waits_for_the_recovered_replica() {

@@ -216,7 +216,7 @@ fn queued_repair_does_not_lift_the_limits_of_a_catch_up() {
     assert!((1..32 << 20).contains(&copied_bytes), "{copied_bytes} bytes wait for the disk");
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the rebuild waits for the block")]
 fn rebuild_ends_although_its_only_source_cannot_read_a_block() {

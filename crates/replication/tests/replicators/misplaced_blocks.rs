@@ -170,7 +170,7 @@ fn single_replica_detects_a_block_that_is_misplaced_after_a_verification() {
     assert!(cluster.run_request(build_read(5..6)) == Some(Err(HostError::UnrecoverableRead)));
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "another block passed the checksum")]
 fn single_replica_detects_a_block_that_is_misplaced_before_a_verification() {
@@ -372,7 +372,7 @@ fn stale_member_disputes_the_misplaced_block_of_the_only_source() {
     check_rebuild_beside_a_stale_member(None);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the rebuilt replica has voted for its source")]
 fn replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy() {

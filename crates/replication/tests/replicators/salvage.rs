@@ -406,21 +406,21 @@ fn replica_with_an_unreadable_leaf_stays_usable_after_a_salvage() {
     check_salvage_beside_unreadable_last_leaf(256);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the replica fails on a page that its volume has given up")]
 fn replica_whose_unreadable_leaf_exceeds_the_volume_stays_usable_after_a_salvage() {
     check_salvage_beside_unreadable_last_leaf(160);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the replica fails on a page that its volume has given up")]
 fn replica_whose_last_write_is_in_its_unreadable_leaf_stays_usable_after_a_salvage() {
     check_salvage_beside_unreadable_leaf(create_last_copy(), 0);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the salvage has not ended")]
 fn salvage_ends_if_each_member_has_another_unreadable_leaf() {

@@ -289,7 +289,7 @@ fn slow_member_fails_although_a_disk_of_other_volumes_is_slow_too() {
     assert!(fleet.failures.contains(&FailureReason::Slow), "no member failed as slow: {:?}", fleet.failures);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "a volume paused for")]
 fn drain_pauses_no_volume_for_5_s_on_disks_with_a_tenth_of_the_bandwidth() {

@@ -116,7 +116,7 @@ fn recovery_of_a_single_replica_keeps_the_blocks_of_a_leaf_that_is_readable_late
     check_three_nodes(&[0], recover_single_replica_with_unreadable_leaf);
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the volume still waits for the page")]
 fn recovery_of_a_single_replica_gives_up_a_leaf_that_stays_unreadable() {

@@ -124,7 +124,7 @@ fn restore_backup_with_images(mut world: World) -> Result<World, Failure> {
     Ok(world)
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the wait omits the remedy without loss")]
 fn wait_for_images_beside_a_required_replica_names_their_latest_disks() {
@@ -133,7 +133,7 @@ fn wait_for_images_beside_a_required_replica_names_their_latest_disks() {
     assert!(get_message(&world).contains("latest disk"), "the wait omits the remedy without loss");
 }
 
-/// See the known issues in README.md. The monitor fails as soon as the old log replaces an acknowledged entry.
+/// See docs/known-issues.md. The monitor fails as soon as the old log replaces an acknowledged entry.
 #[test]
 #[should_panic(expected = "I7: entry 3 of volume 1 was committed from epochs")]
 fn replica_that_a_delta_replaced_after_the_backup_does_not_vouch_for_images() {
@@ -259,7 +259,7 @@ fn restore_image_before_peers_report() -> Result<World, Failure> {
     Ok(world)
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "was committed from epochs")]
 fn image_that_reaches_the_leader_before_its_peers_is_not_served() {
@@ -294,7 +294,7 @@ fn image_of_a_single_replica_from_its_last_second_is_not_served() -> Outcome {
     })
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "was committed from epochs")]
 fn image_that_lacks_only_unreported_writes_is_not_served() {
@@ -368,7 +368,7 @@ fn latest_disk_is_accepted_without_data_loss_after_an_image_has_caught_up_and_re
     Ok(())
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the latest disk needs --accept-data-loss")]
 fn latest_disk_of_a_replicated_volume_is_accepted_without_data_loss_after_an_election() {
@@ -511,7 +511,7 @@ fn image_from_the_last_seconds_before_a_power_loss_of_the_cluster_is_not_served(
     })
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "was committed from epochs")]
 fn image_whose_position_only_the_memory_of_a_powerless_cluster_had_is_not_served() {
@@ -525,7 +525,7 @@ fn image_whose_position_only_the_memory_of_a_powerless_cluster_had_is_not_served
     }
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "was committed from epochs")]
 fn images_are_not_served_after_a_power_loss_and_a_restore_of_the_store() {
@@ -700,7 +700,7 @@ fn image_of_an_additional_disk_serves_once_it_is_accepted_with_data_loss() -> Ou
     world.wait_for_volume(|volume| volume.ready)
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "was committed from epochs")]
 fn image_of_a_node_that_reached_no_other_machine_is_not_served() {

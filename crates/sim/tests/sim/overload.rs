@@ -338,7 +338,7 @@ fn is_busiest_disk_degraded(seed: u64, bandwidth_kib: u64) -> bool {
     })
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the busiest of six equal disks is degraded")]
 fn disk_that_saturates_first_among_equal_ones_is_not_degraded() {

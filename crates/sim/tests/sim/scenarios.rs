@@ -347,7 +347,7 @@ fn a_volume_without_a_spare_node_resumes_on_a_node_whose_retirement_has_not_fini
     world.check_recovery()
 }
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the volume stalls although its retired nodes run")]
 fn a_volume_without_a_spare_node_resumes_after_its_last_full_replica_crashes() {

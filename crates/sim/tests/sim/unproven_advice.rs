@@ -5,7 +5,7 @@ use voldrain_history::Operation;
 
 use crate::script::*;
 
-/// See the known issues in README.md.
+/// See docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the advised uncordon does not resume the volume")]
 fn wait_for_an_unproven_replica_advises_no_uncordon_of_one_from_the_same_wave() {
