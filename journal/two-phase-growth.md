@@ -21,5 +21,10 @@ The lease stays. It covers a node that was deleted while it was only paused, and
 **Cost.** A growth waits for a wave that includes one of its nodes. A dead node blocks the growth of its former volumes until `delete node`,
 even after their rebuild. The response of `grow` has the new size in `pending_size_bytes`, and a pending growth reserves no capacity.
 
+A node whose disk hangs blocks a growth too, because it applies no record. It could count as confirmed once its own heartbeats show that its
+lease has ended by its own clock, outside a waiver. That is evidence and not a timeout. It has not been built.
+
+**Mistake.** The first version of the test below also passed without the fix, because the model still delivers updates to a node that is cut off.
+
 **Tests.** `no_node_may_report_the_former_size_beside_the_new_one_whenever_a_member_is_cut_off` and the `growth_` scenarios in
 `crates/reconciler/tests/scenarios/host_paths.rs`, and `node_that_has_missed_a_growth_shrinks_no_device` on both guests.

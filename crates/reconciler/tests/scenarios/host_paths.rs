@@ -116,7 +116,9 @@ fn no_node_may_report_the_former_size_beside_the_new_one_whenever_a_member_is_cu
         let request = api::GrowRequest { size: api::Size(GROWN_SIZE_BYTES) };
         model.submit(Command::Grow { volume: "volume".into(), request });
         (0..step_count).for_each(|_| model.step());
+        // A node that is only cut off still receives the updates on its stream.
         model.change_node(index, |node| node.is_cut_off = true);
+        model.close_stream(index);
         let check_sizes = |model: &Model| {
             let sizes = BTreeSet::from_iter((0..3).filter_map(|index| model.find_reportable_size(index)));
             assert!(sizes.len() <= 1, "node {index} was cut off after {step_count} steps: {sizes:?}");
