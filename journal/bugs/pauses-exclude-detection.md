@@ -16,6 +16,8 @@ node. Only a rollout's report added the node's silence, and only if the same lea
 that duration. A new leader adds the time since its predecessor's last heartbeat, which it has watched as a standby. A failover commits the
 outage so far with its epoch, for a leader that inherits it.
 
+With all three nodes killed for 20 s, a host then waited 20.12 s, and the event and `status` showed 20.20 s (one run, test build, tmpfs).
+
 | Rejected | Why |
 |---|---|
 | The time since the replicas last heard from the target | It would cover a restart of the only controller, but needs a change of the replication protocol, and is meaningless for an idle volume |
