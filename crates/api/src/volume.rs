@@ -29,6 +29,16 @@ pub struct Replica {
     pub is_delta: bool,
 }
 
+/// The replicas of a volume that may lack acknowledged writes. At most one of them does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lag {
+    /// One demoted replica, or several while the target has not told the leader which.
+    pub nodes: Vec<String>,
+    /// How long the leader has known that. Omitted before the target's first report.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_ms: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Path {
     pub node: String,
@@ -64,6 +74,12 @@ pub struct Volume {
     /// The limit on bytes read and written a second, if there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_bandwidth: Option<u64>,
+    /// Writes may be acknowledged without one late replica.
+    #[serde(default)]
+    pub demotion: bool,
+    /// Set while a replica whose role is `in-sync` or `delta` may lack acknowledged writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lag: Option<Lag>,
     /// The namespace UUID that hosts see.
     pub uuid: Uuid,
     pub logical_block_size: u32,

@@ -9,6 +9,7 @@ mod found_disks;
 mod host_conflicts;
 mod identity;
 mod inventory;
+mod lag_reports;
 mod messages;
 mod outbox;
 mod reporter;
@@ -60,7 +61,7 @@ pub struct Config {
     pub random_seed: u64,
 }
 
-/// For the shards, in order. `Verify` is for the volume's shard, and the others are for every shard.
+/// For the shards, in order. `Verify` and `Demotion` are for the volume's shard, and the others are for every shard.
 #[derive(Clone, Debug)]
 pub enum ShardCommand {
     Snapshot {
@@ -75,6 +76,7 @@ pub enum ShardCommand {
         lease_start: Option<Timestamp>,
     },
     EndUnassignedAssociation(HostId),
+    Demotion(voldrain_types::DemotionVerdict),
     Verify {
         request_id: u64,
         volume: VolumeId,
@@ -293,8 +295,14 @@ impl NodeCore {
             messages.push(NodeMessage::Credentials(status.clone()));
         }
         messages.extend(self.found_disks.take_message(stream));
-        messages.extend(self.outbox.take_messages());
-        if let Some(statistics) = self.streams.take_due_heartbeat().then(get_statistics).flatten() {
+        let reports = self.outbox.take_messages();
+        let is_heartbeat_due = self.streams.take_due_heartbeat();
+        let (lag_reports, refusals) =
+            self.outbox.lag_reports.take_message(self.processed_at, is_heartbeat_due || !reports.is_empty());
+        self.outputs
+            .extend(refusals.into_iter().map(|verdict| Output::Shards(ShardCommand::Demotion(verdict))));
+        messages.extend(lag_reports.into_iter().chain(reports));
+        if let Some(statistics) = is_heartbeat_due.then(get_statistics).flatten() {
             let volume_loads = self.outbox.take_volume_loads();
             let is_inventory_stalled = self.inventory.is_stalled();
             messages.push(NodeMessage::Heartbeat(NodeStatistics {

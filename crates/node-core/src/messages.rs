@@ -90,6 +90,14 @@ impl NodeCore {
                     self.inventory.enqueue_message(message)?;
                 }
             }
+            // A verdict names the report that it answers, so it need not wait for the save of an earlier update.
+            ControllerMessage::DemotionVerdicts { verdicts } => {
+                self.outbox.lag_reports.handle_verdicts();
+                self.outputs.extend(
+                    verdicts.into_iter().map(|verdict| Output::Shards(ShardCommand::Demotion(verdict))),
+                );
+                self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+            }
             ControllerMessage::ShutdownPermitted => self.shutdown.permit(&mut self.outputs),
             ControllerMessage::AdvanceGeneration => self.identity.advance_generation(),
             message => self.inventory.enqueue_message(message)?,

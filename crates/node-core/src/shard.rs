@@ -139,6 +139,9 @@ pub trait ShardDriver {
                 core.get_nvme().renew_lease(now, lease_start);
                 return core.replicator.renew_lease(now, lease_start);
             }
+            ShardCommand::Demotion(verdict) => {
+                return self.get_core().replicator.handle_demotion_verdict(now, verdict);
+            }
             ShardCommand::EndUnassignedAssociation(host) => {
                 return self.get_core().get_nvme().end_unassigned_association(now, host);
             }
@@ -248,6 +251,7 @@ fn handle_replicator_output(driver: &mut (impl ShardDriver + ?Sized), output: Ou
             pending.health_samples.push(sample);
         }
         Output::TargetStatus(status) => reporter.get_pending().report.targets.push(status),
+        Output::LagReport(report) => reporter.get_pending().lag_reports.push(report),
         Output::ReplicaStatus(status) => reporter.get_pending().report.replicas.push(status),
         Output::UnassignedReplica(replica) => reporter.get_pending().report.unassigned_replicas.push(replica),
         Output::StorePosition(position) => reporter.get_pending().store_positions.push(position),

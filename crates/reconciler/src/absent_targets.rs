@@ -19,7 +19,7 @@ fn may_have_running_predecessor(cluster: &ClusterState, volume: &Volume, member:
         && !cluster.nodes[&member.node].observed.is_predecessor_stopped
 }
 
-/// Whether every target of `volume` waits for `member`, and no other process can answer in its place.
+/// Whether every target of `volume` waits for `member` unless it lags, and no other process can answer in its place.
 fn is_awaited_by_every_target(cluster: &ClusterState, volume: &Volume, member: &Member) -> bool {
     member.role.is_required()
         && !volume.get_record().requires_full_comparison()
@@ -27,6 +27,17 @@ fn is_awaited_by_every_target(cluster: &ClusterState, volume: &Volume, member: &
         && !cluster.is_disk_lost(member)
         && !may_have_running_predecessor(cluster, volume, member)
         && !cluster.nodes[&member.node].record.disks.is_comparison_waived
+}
+
+/// Whether no target of `volume` acknowledges a write without `members`. It may have demoted one of them.
+fn stops_every_target<'a>(
+    cluster: &ClusterState,
+    volume: &Volume,
+    members: impl Iterator<Item = &'a Member>,
+) -> bool {
+    volume
+        .get_quorum()
+        .includes_every_write(members.filter(|member| is_awaited_by_every_target(cluster, volume, member)))
 }
 
 /// Returns the nodes on which a target may outlive a salvage of `record` with `remaining_members`.
@@ -37,10 +48,10 @@ fn list_unfenced_nodes(
     remaining_members: &[Member],
 ) -> Vec<NodeId> {
     // A damaged replica has revoked its session, and accepts no other.
-    let mut damaged_members = (record.members.iter())
-        .filter(|member| cluster.nodes[&member.node].is_reachable() && volume.is_damaged(member));
-    let is_awaited = |member| is_awaited_by_every_target(cluster, volume, member);
-    if remaining_members.iter().any(is_awaited) || damaged_members.any(is_awaited) {
+    let damaged_members = (record.members.iter())
+        .filter(|member| cluster.nodes[&member.node].is_reachable() && volume.is_damaged(member))
+        .filter(|member| !remaining_members.contains(member));
+    if stops_every_target(cluster, volume, remaining_members.iter().chain(damaged_members)) {
         return Vec::new();
     }
     let may_have_other_members = may_have_later_record(cluster, volume);
@@ -84,8 +95,8 @@ pub fn check_disk_unused(cluster: &ClusterState, id: NodeId, disk: Option<DiskKe
                 && !cluster.is_disk_lost(member)
                 && (member.role.is_required() || may_have_later_record(cluster, volume))
         });
-        let mut others = record.members.iter().filter(|member| member.node != id);
-        is_affected && !others.any(|member| is_awaited_by_every_target(cluster, volume, member))
+        let others = record.members.iter().filter(|member| member.node != id);
+        is_affected && !stops_every_target(cluster, volume, others)
     };
     if node.is_reachable()
         || !cluster.may_hold_unknown_volumes(id) && !cluster.iter_node_volumes(node).any(may_serve)

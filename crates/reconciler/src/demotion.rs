@@ -1,9 +1,47 @@
-//! Lets a target acknowledge writes without one late member.
+//! Lets a target acknowledge writes without one late member. A grant changes only `state/lagging.rs`, never the store.
 
-use voldrain_types::VolumeId;
+use voldrain_types::quorum::has_spare_member;
+use voldrain_types::{DemotionVerdict, LagReport, Member, NodeId, VolumeId};
 
 use crate::RecordKey;
-use crate::state::{ClusterState, Priority};
+use crate::redundancy::is_member_leaving;
+use crate::state::{ClusterState, Priority, Volume};
+
+/// Records the `reports` of the targets on `node`, and returns the verdicts on their requests.
+pub fn handle_lag_reports(
+    cluster: &mut ClusterState,
+    node: NodeId,
+    reports: &[LagReport],
+) -> Vec<DemotionVerdict> {
+    let decide = |report: &LagReport| {
+        let is_current = cluster.record_lag_report(node, report);
+        let requested_node = report.requested_node?;
+        let is_granted =
+            is_current && can_grant(cluster, &cluster.volumes[&report.volume], report, requested_node);
+        if is_granted {
+            cluster.record_grant(report.volume, requested_node);
+        }
+        Some(report.build_verdict(is_granted))
+    };
+    reports.iter().filter_map(decide).collect()
+}
+
+/// The working record decides, because a queued transaction has the set from before this grant.
+fn can_grant(cluster: &ClusterState, volume: &Volume, report: &LagReport, node: NodeId) -> bool {
+    let record = volume.get_record();
+    let is_available = |member: &Member| {
+        !cluster.is_disk_lost(member) && !cluster.nodes[&member.node].observed.is_shutdown_permitted
+    };
+    // The drop or the retirement of another member needs this one in sync, and a switchover is faster with it.
+    let is_needed_in_sync = volume.get_move().is_some_and(|planned| planned.destination == node)
+        || record
+            .iter_required_members()
+            .any(|member| member.node != node && is_member_leaving(cluster, volume, member));
+    report.membership_version == record.membership_version
+        && volume.get_quorum().can_demote(node, is_available)
+        && !volume.is_restoring()
+        && !is_needed_in_sync
+}
 
 /// Applies a volume's `demotion` setting. The caller has required `Feature::Demotion`.
 pub fn set_demotion(cluster: &mut ClusterState, actor: &str, id: VolumeId, is_allowed: bool) {
@@ -17,6 +55,13 @@ pub fn set_demotion(cluster: &mut ClusterState, actor: &str, id: VolumeId, is_al
 }
 
 pub fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
+    let volume = &cluster.volumes[&id];
+    let record = volume.get_record();
+    // The next leader would start with the record's set, which no later change may replace for a long time.
+    let is_inherited = !record.allows_demotion || !has_spare_member(record);
+    if is_inherited && !record.lagging_nodes.is_empty() && volume.list_lagging_nodes().is_empty() {
+        cluster.update_volume(id, Priority::Planned, |record| record.lagging_nodes.clear());
+    }
     let volume = &cluster.volumes[&id];
     if !volume.stored.is_demotion_pending {
         return;

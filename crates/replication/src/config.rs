@@ -48,6 +48,22 @@ pub enum Safeguard {
     LostStampCoverage,
     /// A target whose replica has gaps fetches the blocks of a read first.
     FetchBeforeRead,
+    /// I3: a member is demoted only once the leader has answered the request.
+    DemotionReply,
+    /// I3: a member is demoted only if that answer is a grant.
+    DemotionGrant,
+    /// I11: only the answer to the latest report counts.
+    LatestGrant,
+    /// I11: a member leaves the lagging set only with every acknowledged entry and the epoch's first.
+    InSyncReadmission,
+    /// I11: a new target starts with the record's lagging set.
+    InheritedLag,
+    /// I9: a lagging member's log is not chosen alone.
+    LaggingLogChoice,
+    /// I4: a member is ready for its promotion only with every acknowledged entry.
+    InSyncPromotion,
+    /// I6: reads see the entries that are acknowledged and not committed.
+    ReadOverlay,
 }
 
 #[derive(Clone, Debug)]
@@ -74,6 +90,9 @@ pub struct ReplicationConfig {
     pub max_rate_limit_delay: Duration,
     /// How long the commit position waits for a write to carry it to the members.
     pub commit_delay: Duration,
+    /// How much later than all others a member must be for its demotion, and how long a read waits for the local disk
+    /// alone. Twice the shard's median write latency applies if that is more.
+    pub demotion_delay: Duration,
     /// A write latency above this, and ten times that of another member, is slow.
     pub slow_latency: Duration,
     /// After lagging for this long, a syncing member is awaited unless it is slow.
@@ -119,6 +138,7 @@ impl ReplicationConfig {
             request_timeout: Duration::from_millis(9500),
             max_rate_limit_delay: Duration::from_secs(5),
             commit_delay: Duration::from_secs(1),
+            demotion_delay: Duration::from_millis(5),
             slow_latency: Duration::from_millis(50),
             max_lag_duration: Duration::from_secs(60),
             busy_bytes_per_second: 48 << 20,

@@ -15,6 +15,7 @@ use crate::flow::{Charge, Credits, Grants, Resource};
 use crate::health_meter::HealthMeter;
 use crate::lease::Lease;
 use crate::links::Links;
+use crate::masking::Masking;
 use crate::message::{Address, ScanRequest};
 use crate::wait_log::WaitLog;
 use crate::{
@@ -54,6 +55,7 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub grants: Grants,
     pub links: Links,
     pub lease: Lease,
+    pub masking: Masking,
     pub waits: WaitLog,
     pub disk_monitors: DiskMonitors,
     pub health_meter: HealthMeter,
@@ -79,6 +81,7 @@ impl<S> Context<S> {
         Self {
             links: Links::new(config.run),
             lease: Lease::default(),
+            masking: Masking::default(),
             credits: Credits::new(&config),
             grants: Grants::default(),
             waits: WaitLog::default(),

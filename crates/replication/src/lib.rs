@@ -1,7 +1,7 @@
 //! Target and replica state machines. They own no socket, file, clock or random source.
 //!
 //! One [`Replicator`] runs the targets and replicas of one shard. `docs/protocol.md` states the
-//! invariants (I1 to I10) that the comments in this crate refer to.
+//! invariants (I1 to I11) that the comments in this crate refer to.
 
 mod block_limit;
 mod block_source;
@@ -17,6 +17,7 @@ mod history_check;
 mod lease;
 mod link_silence;
 mod links;
+mod masking;
 pub mod message;
 mod output;
 mod replica;

@@ -57,6 +57,8 @@ pub enum Output {
     /// The daemon adds its CPU time and the segment counts of its sockets.
     HealthSample(HealthSample),
     TargetStatus(TargetStatus),
+    /// A request in it is answered through `Replicator::handle_demotion_verdict`.
+    LagReport(voldrain_types::LagReport),
     ReplicaStatus(ReplicaStatus),
     UnassignedReplica(UnassignedReplica),
     /// A store of this shard, or of another node, has reached this position.
@@ -93,6 +95,14 @@ pub struct ReplicationStatistics {
     pub repaired_block_count: u64,
     /// Writes acknowledged on one copy for volumes with more than one replica.
     pub single_copy_write_count: u64,
+    /// How often a target began to complete requests without a late member.
+    pub demotion_count: u64,
+    /// The requests for that which the leader or the node's budget refused.
+    pub refused_demotion_count: u64,
+    /// Writes acknowledged while a required member lacked them.
+    pub early_write_count: u64,
+    /// Late reads that were also sent to another replica.
+    pub repeated_read_count: u64,
     /// How often a volume began to wait for credit.
     pub credit_wait_count: u64,
     /// Host requests that a rate limit delayed.

@@ -301,6 +301,10 @@ impl Volume {
         else {
             return;
         };
+        if self.get_target().is_some_and(|target| target.has_repeated_read(tag)) {
+            self.with_target(context, |target, env| target.handle_repeated_read(env, tag, reply));
+            return;
+        }
         if let Some(check) = self.history_check.as_mut().filter(|check| check.has_scan(tag)) {
             return check.handle_reply(context, &self.record, &mut self.replica, tag, reply);
         }

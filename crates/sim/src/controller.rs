@@ -213,6 +213,9 @@ impl Process for ControllerProcess {
                 }
             }
         }
+        if environment.monitor.lag.is_enabled && self.term == environment.store.term {
+            environment.monitor.observe_leader(self.reconciler.as_ref());
+        }
         let store_deadline =
             self.transaction.as_ref().map_or(self.renewal_at, |(due_at, _)| self.renewal_at.min(*due_at));
         self.reconciler

@@ -253,6 +253,11 @@ impl World {
         }
     }
 
+    /// Writes back the log of a running node, and empties its caches.
+    pub fn evict_caches(&mut self, index: usize) {
+        self.nodes.get_mut(&index).expect("the node is running").write_checkpoint().evict_caches();
+    }
+
     /// Writes back the log of a running node that has one replica, and empties its caches. Returns where it
     /// stores `block`.
     pub fn locate_block(&mut self, index: usize, block: u64) -> voldrain_engine::BlockLocation {

@@ -13,6 +13,7 @@ mod faults;
 mod gray_faults;
 mod healing;
 mod host;
+mod lag_monitor;
 mod lifecycle;
 mod monitor;
 mod network;
@@ -26,6 +27,7 @@ mod restore_faults;
 mod retirement;
 mod scenario;
 mod settings;
+mod stalls;
 mod store_rollback;
 mod world;
 
@@ -39,6 +41,7 @@ pub use replica_moves::run_replica_moves;
 pub use restore_faults::run_restore_faults;
 pub use scenario::{run_cold_starts, run_disk_loss, run_patch_cycle, run_random_faults, run_store_rollbacks};
 pub use settings::Settings;
+pub use stalls::run_stalls;
 pub use store_rollback::{RestoreKind, RollbackSafeguard};
 pub use world::{Failure, World};
 

@@ -7,7 +7,8 @@ use clap::Parser;
 use rayon::prelude::*;
 use voldrain_sim::{
     Coverage, Settings, init_logging, run_catch_up_faults, run_disk_loss, run_patch_cycle, run_random_faults,
-    run_recovery_commands, run_replica_moves, run_restore_faults, run_several_disks, run_store_rollbacks,
+    run_recovery_commands, run_replica_moves, run_restore_faults, run_several_disks, run_stalls,
+    run_store_rollbacks,
 };
 
 #[global_allocator]
@@ -59,6 +60,9 @@ struct Arguments {
     /// Apply faults while a volume serves during its restore. Odd seeds also lose a disk.
     #[arg(long, group = "scenario")]
     restore_faults: bool,
+    /// Stall nodes, disks and links briefly, and crash nodes and leaders while a member is demoted.
+    #[arg(long, group = "scenario")]
+    stalls: bool,
 }
 
 fn main() -> ExitCode {
@@ -76,6 +80,7 @@ fn main() -> ExitCode {
         Arguments { several_disks: true, .. } => run_several_disks,
         Arguments { catch_up_faults: true, .. } => run_catch_up_faults,
         Arguments { restore_faults: true, .. } => run_restore_faults,
+        Arguments { stalls: true, .. } => run_stalls,
         _ => run_random_faults,
     };
     let run_seed = |index| {

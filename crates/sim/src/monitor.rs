@@ -45,6 +45,8 @@ pub struct Coverage {
     pub compared_replica_count: u64,
     pub diverged_replica_count: u64,
     pub returned_write_count: u64,
+    /// Writes that were acknowledged while a required member had not logged them.
+    pub early_write_count: u64,
 }
 
 impl std::ops::AddAssign for Coverage {
@@ -74,6 +76,7 @@ impl std::ops::AddAssign for Coverage {
         self.compared_replica_count += other.compared_replica_count;
         self.diverged_replica_count += other.diverged_replica_count;
         self.returned_write_count += other.returned_write_count;
+        self.early_write_count += other.early_write_count;
     }
 }
 
@@ -115,8 +118,9 @@ pub struct Monitor {
     /// The newest epoch that each replica has answered in, whatever became of its disk.
     answered_epochs: BTreeMap<ReplicaId, Epoch>,
     /// The furthest that each replica's log has reached, whatever became of its disk.
-    last_sequences: BTreeMap<ReplicaId, SequenceNumber>,
+    pub(crate) last_sequences: BTreeMap<ReplicaId, SequenceNumber>,
     committed_epochs: BTreeMap<(VolumeId, SequenceNumber), Epoch>,
+    pub(crate) lag: crate::lag_monitor::LagMonitor,
 }
 
 impl Monitor {
@@ -284,9 +288,8 @@ impl Monitor {
         }
     }
 
-    /// Checks that `min_copies` replicas of the volume of `replica` have logged its committed entry.
-    pub fn check_copy_count(&mut self, replica: ReplicaId, state: &ReplicaState) {
-        let (volume, committed) = (state.volume, state.committed);
+    /// Checks that `min_copies` replicas of the volume of `replica` have logged the acknowledged entry `committed`.
+    pub fn check_copy_count(&mut self, volume: VolumeId, replica: ReplicaId, committed: Position) {
         let (Some(&min_count), Some(&(uuid, _))) =
             (self.min_copy_counts.get(&(volume, committed.epoch)), self.replica_owners.get(&replica))
         else {
@@ -302,13 +305,16 @@ impl Monitor {
         });
     }
 
-    /// Checks that every member that the store requires has logged the entry `committed`.
+    /// Checks that every member that the store requires has logged the entry `committed`, unless it is demoted.
     pub fn observe_acknowledgement(&mut self, volume: VolumeId, committed: Position) {
         let Some(record) =
             self.records.get(&volume).filter(|record| record.epoch == committed.epoch).cloned()
         else {
             return;
         };
+        if self.lag.is_enabled {
+            return self.observe_early_write(&record, committed.sequence);
+        }
         for member in record.iter_required_members() {
             let last = self.last_sequences.get(&member.replica).copied().unwrap_or_default();
             self.require(last >= committed.sequence, || {

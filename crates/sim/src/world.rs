@@ -85,7 +85,8 @@ impl World {
     pub fn new(settings: Settings) -> Self {
         let mut random = SmallRng::seed_from_u64(settings.seed);
         let network = Network::new(random.random(), settings.max_network_delay);
-        let (now, store, monitor) = (Timestamp::ZERO, Store::default(), Monitor::default());
+        let (now, store, mut monitor) = (Timestamp::ZERO, Store::default(), Monitor::default());
+        monitor.lag.is_enabled = settings.allows_demotion;
         let mut world = Self {
             environment: Environment {
                 now,

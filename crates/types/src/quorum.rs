@@ -5,6 +5,15 @@
 
 use crate::{Member, NodeId, VolumeRecord};
 
+const MIN_COPIES_WITH_DEMOTION: usize = 2;
+
+/// Whether `record` takes writes and requires more members than those need. Otherwise no leader demotes one.
+pub fn has_spare_member(record: &VolumeRecord) -> bool {
+    record.is_initialized()
+        && record.iter_required_members().count()
+            > usize::from(record.min_copies).max(MIN_COPIES_WITH_DEMOTION)
+}
+
 /// Why some members cannot hold a volume's writes by themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortfall {
@@ -38,12 +47,31 @@ pub fn find_common_position<T: Ord>(positions: impl Iterator<Item = Option<T>>) 
 #[derive(Clone, Copy)]
 pub struct Quorum<'a> {
     pub record: &'a VolumeRecord,
-    pub lagging_nodes: &'a [NodeId],
+    /// `None` if any required member may lag.
+    pub lagging_nodes: Option<&'a [NodeId]>,
 }
 
 impl Quorum<'_> {
     pub fn is_in_sync(&self, member: &Member) -> bool {
-        member.role.is_required() && !self.lagging_nodes.contains(&member.node)
+        member.role.is_required() && self.lagging_nodes.is_some_and(|nodes| !nodes.contains(&member.node))
+    }
+
+    pub fn iter_lagging_members(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.record.iter_required_members().filter(|member| !self.is_in_sync(member))
+    }
+
+    /// Whether writes may be acknowledged without the member on `node`, by the others that `is_available`. That keeps
+    /// two copies even if `min_copies` is 1, so that demotion never makes one faulty disk lose a write.
+    pub fn can_demote(&self, node: NodeId, is_available: impl Fn(&Member) -> bool + Copy) -> bool {
+        let record = self.record;
+        let others = record.members.iter().filter(|member| member.node != node && is_available(member));
+        record.allows_demotion
+            && has_spare_member(record)
+            && !record.requires_full_comparison()
+            && record.find_member(node).is_some_and(|member| member.role.is_required())
+            && self.iter_lagging_members().all(|member| member.node == node)
+            && others.clone().filter(|member| member.role.is_required()).count() >= MIN_COPIES_WITH_DEMOTION
+            && self.find_shortfall(others).is_none()
     }
 
     /// Returns why the in-sync members among `remaining` are too few to acknowledge writes (I3), and so to let another

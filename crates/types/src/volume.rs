@@ -13,7 +13,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
-    /// A full replica that holds every acknowledged write.
+    /// A full replica that holds every acknowledged write, unless it lags after a demotion.
     InSync,
     /// Receives writes and catches up. Never read, and never waited for.
     Syncing,
@@ -189,7 +189,7 @@ impl VolumeRecord {
         self.members.iter().find(|member| member.node == node)
     }
 
-    pub fn iter_required_members(&self) -> impl Iterator<Item = &Member> {
+    pub fn iter_required_members(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members.iter().filter(|member| member.role.is_required())
     }
 

@@ -90,6 +90,7 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
             ("Target", format!("{} in epoch {}", volume.target_node, volume.epoch)),
             ("Replica count", volume.replica_count.to_string()),
             ("Shared", format_boolean(volume.shared)),
+            ("Demotion", format_boolean(volume.demotion)),
             ("IOPS limit", volume.max_iops.map_or("none".to_owned(), |limit| limit.to_string())),
             (
                 "Bandwidth limit",
@@ -100,9 +101,10 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
             ("Latency", describe_latency(&activity.requests)),
         ];
         let slowness = activity.slowness.map(|slowness| ("Slow", slowness.message));
+        let lag = volume.lag.map(|lag| ("May lag", lag.nodes.join(", ")));
         let moving_to = volume.moving_to.map(|node| ("Moving to", node));
         let message = volume.message.map(|message| ("Message", message));
-        format_fields(fields.into_iter().chain(slowness).chain(moving_to).chain(message))
+        format_fields(fields.into_iter().chain(slowness).chain(lag).chain(moving_to).chain(message))
             + &format_section("Replicas", &volume.replicas)
             + &format_section("Replica latency", &activity.replicas)
             + &format_section("Long waits", &activity.long_waits)

@@ -43,16 +43,23 @@ define_table!(Node, |node| {
     "DRAIN-LABELS" => format_list(&node.drain_labels),
 });
 
+fn format_replica(volume: &Volume, replica: &Replica) -> String {
+    let state = match (volume.lag.as_ref().filter(|lag| lag.nodes.contains(&replica.node)), replica.role) {
+        (Some(lag), _) if lag.nodes.len() > 1 => "unknown".to_owned(),
+        (Some(lag), _) => lag.age_ms.map_or("lagging".to_owned(), |age_ms| format!("lagging:{age_ms}ms")),
+        (None, Role::InSync) => return replica.node.clone(),
+        (None, role) => format_role(role).to_string(),
+    };
+    format!("{}({state})", replica.node)
+}
+
 define_table!(Volume, |volume| {
     "NAME" => volume.name,
     "SIZE" => format_size(volume.size_bytes),
     "HEALTH" => volume.health,
     "TARGET" => volume.target_node,
     "EPOCH" => volume.epoch,
-    "REPLICAS" => format_list(volume.replicas.iter().map(|replica| match replica.role {
-        Role::InSync => replica.node.clone(),
-        role => format!("{}({})", replica.node, format_role(role)),
-    })),
+    "REPLICAS" => format_list(volume.replicas.iter().map(|replica| format_replica(volume, replica))),
     "HOSTS" => volume.attachments.len(),
 });
 

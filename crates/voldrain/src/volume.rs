@@ -114,7 +114,7 @@ pub enum SetCommand {
     /// Change the settings of a volume while it is in use
     #[command(
         after_help = "Examples:\n  voldrain set volume db-1 --shared\n  voldrain set volume db-1 --max-iops 5000 --max-bandwidth 200MiB",
- group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "max_iops", "max_bandwidth"]).required(true).multiple(true)
+ group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "demotion", "max_iops", "max_bandwidth"]).required(true).multiple(true)
     )]
     Volume {
         name: String,
@@ -127,6 +127,9 @@ pub enum SetCommand {
         /// Whether several hosts may be attached at once. They must coordinate their writes
         #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
         shared: Option<bool>,
+        /// Whether writes may be acknowledged without one late replica. It needs a third replica to have an effect
+        #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+        demotion: Option<bool>,
         #[command(flatten)]
         limits: LimitArguments,
         #[command(flatten)]
@@ -170,6 +173,9 @@ pub struct SpecArguments {
     shared: bool,
     #[command(flatten)]
     limits: LimitArguments,
+    /// Let writes be acknowledged without one late replica
+    #[arg(long)]
+    demotion: bool,
     /// Also attach this host. May be repeated with --shared
     #[arg(long = "host", value_name = "NQN")]
     hosts: Vec<String>,
@@ -187,7 +193,7 @@ impl From<SpecArguments> for VolumeSpec {
             min_copies: arguments.min_copies,
             logical_block_size: arguments.logical_block_size,
             shared: arguments.shared.then_some(true),
-            demotion: None,
+            demotion: arguments.demotion.then_some(true),
             max_iops: arguments.limits.max_iops,
             max_bandwidth: arguments.limits.max_bandwidth,
             hosts: arguments.hosts,
@@ -228,20 +234,14 @@ impl VolumeCommand {
                 replicas,
                 min_copies,
                 shared,
+                demotion,
                 limits: LimitArguments { max_iops, max_bandwidth },
                 wait,
             }) => {
                 client
                     .set_volume(
                         &name,
-                        &SetVolumeRequest {
-                            replicas,
-                            min_copies,
-                            shared,
-                            demotion: None,
-                            max_iops,
-                            max_bandwidth,
-                        },
+                        &SetVolumeRequest { replicas, min_copies, shared, demotion, max_iops, max_bandwidth },
                     )
                     .await?;
                 if replicas.or(min_copies).is_some() {

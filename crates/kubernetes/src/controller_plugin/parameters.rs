@@ -29,11 +29,12 @@ pub fn parse_parameters(parameters: &BTreeMap<String, String>) -> Result<VolumeS
             "replicas" => spec.replicas = Some(parse_value(key, value)?),
             "minCopies" => spec.min_copies = Some(parse_value(key, value)?),
             "blockSize" => spec.logical_block_size = Some(parse_value(key, value)?),
+            "demotion" => spec.demotion = Some(parse_value(key, value)?),
             "maxIops" => spec.max_iops = Some(parse_value(key, value)?),
             "maxBandwidth" => spec.max_bandwidth = Some(Size(parse_value::<ByteSize>(key, value)?.0)),
             _ => {
                 let message = format!(
-                    "unknown parameter {key:?}: expected replicas, minCopies, blockSize, maxIops or maxBandwidth"
+                    "unknown parameter {key:?}: expected replicas, minCopies, blockSize, demotion, maxIops or maxBandwidth"
                 );
                 return Err(Status::invalid_argument(message));
             }
@@ -49,6 +50,7 @@ pub fn has_settings(volume: &Volume, spec: &VolumeSpec) -> bool {
         && spec.logical_block_size.is_none_or(|size| size == volume.logical_block_size)
         && spec.max_iops.is_none_or(|limit| limit == volume.max_iops.unwrap_or(0))
         && spec.max_bandwidth.is_none_or(|limit| limit.0 == volume.max_bandwidth.unwrap_or(0))
+        && spec.demotion.is_none_or(|demotion| demotion == volume.demotion)
         && spec.shared.is_none_or(|shared| shared == volume.shared)
 }
 

@@ -30,7 +30,7 @@ use uuid::Uuid;
 use voldrain_node_core::{Config, Exit, NodeCore, Output, Save, ShardCommand};
 use voldrain_transport::Credentials;
 use voldrain_types::control::{HEARTBEAT_INTERVAL, Peer, SecretKey, Update};
-use voldrain_types::{HostId, NodeId, RunId, Timestamp};
+use voldrain_types::{DemotionVerdict, HostId, NodeId, RunId, Timestamp};
 
 use self::inventory::{InventorySave, save_inventory};
 pub(crate) use self::listeners::Listeners;
@@ -229,7 +229,7 @@ fn send_to_shards(node: &Node, command: ShardCommand) {
         }
         ShardCommand::Update(update) => node.view.send_modify(|view| view.apply_update(update)),
         ShardCommand::RenewLease { .. } | ShardCommand::EndUnassignedAssociation(_) => {}
-        ShardCommand::Verify { volume, .. } => {
+        ShardCommand::Verify { volume, .. } | ShardCommand::Demotion(DemotionVerdict { volume, .. }) => {
             return node.shards.get_volume_shard(*volume).send(ShardMessage::Command(command));
         }
     }

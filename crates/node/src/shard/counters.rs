@@ -57,6 +57,12 @@ impl Counters {
     pub fn publish_replicator_statistics(&mut self, metrics: &Metrics, current: ReplicationStatistics) {
         let previous = replace(&mut self.published_statistics, current);
         if current != previous {
+            metrics.demotions.inc_by(current.demotion_count - previous.demotion_count);
+            metrics
+                .refused_demotions
+                .inc_by(current.refused_demotion_count - previous.refused_demotion_count);
+            metrics.early_writes.inc_by(current.early_write_count - previous.early_write_count);
+            metrics.repeated_reads.inc_by(current.repeated_read_count - previous.repeated_read_count);
             metrics.credit_waits.inc_by(current.credit_wait_count - previous.credit_wait_count);
             metrics.rate_limited_requests.inc_by(current.rate_limited_count - previous.rate_limited_count);
             metrics

@@ -10,7 +10,7 @@ use crate::moves::destinations::list_destinations;
 use crate::moves::planning::plan_destinations;
 use crate::placement::{Reservations, build_placement, find_best_node};
 use crate::redundancy::{
-    Shortfall, count_missing_deltas, find_shortfall, is_ephemeral_disk_needed, is_exposed_by_wave,
+    Shortfall, count_missing_deltas, find_stop_shortfall, is_ephemeral_disk_needed, is_exposed_by_wave,
     is_member_leaving,
 };
 use crate::state::{ClusterState, Volume};
@@ -114,7 +114,7 @@ pub fn find_stop_effect(cluster: &ClusterState, volume: &Volume, nodes: &[NodeId
         None
     } else if volume.health == VolumeHealth::Unavailable || volume.is_restoring() {
         Some(StopEffect::AlreadyUnavailable)
-    } else if let Some(shortfall) = find_shortfall(cluster, volume, members, is_leaving) {
+    } else if let Some(shortfall) = find_stop_shortfall(cluster, volume, is_leaving) {
         Some(StopEffect::Outage(shortfall))
     } else {
         stopping().any(|member| member.role.is_required()).then_some(StopEffect::Pause)

@@ -165,6 +165,10 @@ impl RollbackRecovery {
                 cluster.forget_first_report(id);
             }
         }
+        let reported = Vec::from_iter(
+            cluster.iter_nodes().filter(|node| node.has_reported()).map(|node| node.record.id),
+        );
+        cluster.forget_lag_reports(|node| !reported.contains(&node));
         begin_cold_start(cluster);
         cluster.writes.request_confirmation();
     }

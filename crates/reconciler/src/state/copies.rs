@@ -77,9 +77,13 @@ impl ClusterState {
 
     /// Returns the smallest number of proven copies that any acknowledged write has on the members that `is_kept`.
     pub fn count_proven_copies(&self, volume: &Volume, is_kept: impl Fn(&Member) -> bool) -> usize {
-        count_write_copies(&volume.stored, |member| {
-            is_kept(member) && self.find_copy_defect(volume, member).is_none()
-        })
+        let is_proven = |member: &Member| is_kept(member) && self.find_copy_defect(volume, member).is_none();
+        let (count, quorum) = (count_write_copies(&volume.stored, is_proven), volume.get_quorum());
+        if !quorum.iter_lagging_members().any(is_proven) {
+            return count;
+        }
+        // The latest writes are on the required members, of which at most one lacks them.
+        count.min(quorum.record.iter_required_members().filter(|member| is_proven(member)).count() - 1)
     }
 
     /// Returns the nodes whose ephemeral disks hold a dropped replica that some write needs for `min_copies` copies.

@@ -211,6 +211,7 @@ impl ClusterState {
         if record.members != before.members {
             record.membership_version = record.membership_version.max(before.membership_version.next());
         }
+        volume.carry_lagging_nodes(&mut record);
         if record.size_bytes > before.size_bytes {
             // A single member too, because another may join before the target has applied the growth.
             record.is_size_withheld |= !before.attachments.is_empty();
@@ -302,7 +303,7 @@ impl ClusterState {
             self.index.0.unconfirmed_volumes.insert(id);
             self.cancel_move(id);
             let observed = &mut self.get_volume_mut(id).observed;
-            (observed.status, observed.replicas) = (None, SmallVec::new());
+            (observed.status, observed.replicas, observed.lag) = (None, SmallVec::new(), None);
             self.work.mark_dirty(id);
         }
     }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use voldrain_api::VolumeHealth;
-use voldrain_types::quorum::Quorum;
 use voldrain_types::{
     Backoff, Epoch, FailureReason, HostId, Member, MemberHealth, MemberStatus, MembershipVersion, NodeId,
     ReplicaId, ReplicaStatus, Role, StoreRevision, TargetStatus, Timestamp, VolumeRecord,
@@ -63,6 +62,8 @@ pub(crate) struct VolumeObservation {
     /// The latest report of a target, possibly of an earlier epoch or membership version.
     pub status: Option<TargetStatus>,
     pub replicas: SmallVec<[ReplicaStatus; 3]>,
+    /// `None` until a target has reported to this leader. It outlives that target's epoch, run and stream.
+    pub lag: Option<super::lagging::ReportedLag>,
     /// The latest epoch that was reported serving.
     pub served_epoch: Option<Epoch>,
     /// When each currently failed member was first reported so.
@@ -181,10 +182,6 @@ impl Volume {
 
     pub fn get_record(&self) -> &VolumeRecord {
         &self.stored.record
-    }
-
-    pub fn get_quorum(&self) -> Quorum<'_> {
-        Quorum { record: self.get_record(), lagging_nodes: &[] }
     }
 
     pub fn get_move(&self) -> Option<&Move> {

@@ -106,7 +106,8 @@ pub fn build_blocker(cluster: &ClusterState, volume: &Volume, cause: BlockerCaus
             ("waiting-for-node", describe_awaited_node(&cluster.nodes[&node]))
         }
         BlockerCause::Pending | BlockerCause::ReplicasDiffer => {
-            let cause = describe_volume(cluster, volume);
+            let cause = describe_volume(cluster, volume)
+                .or_else(|| super::lag::describe_readmission(cluster, volume));
             ("pending", cause.unwrap_or_else(|| format!("see `voldrain describe volume {}`", record.name)))
         }
     };
@@ -146,6 +147,13 @@ fn describe_missing_source(cluster: &ClusterState, volume: &Volume) -> Option<St
 
 /// Returns what a volume that is not healthy waits for.
 pub fn describe_volume(cluster: &ClusterState, volume: &Volume) -> Option<String> {
+    Some(
+        describe_volume_state(cluster, volume)?
+            + &super::lag::describe_lag(cluster, volume).unwrap_or_default(),
+    )
+}
+
+fn describe_volume_state(cluster: &ClusterState, volume: &Volume) -> Option<String> {
     if let Some(description) = describe_quorum_wait(cluster, volume) {
         return Some(description);
     }

@@ -8,6 +8,7 @@ mod cold_start;
 mod cold_start_guards;
 mod commands;
 mod deletions;
+mod demotion;
 mod disks;
 mod drain;
 mod elections;

@@ -30,6 +30,9 @@ pub struct ModelNode {
     pub failure_domain: String,
     pub kernel_release: String,
     pub is_running: bool,
+    /// The lagging set that its targets report.
+    pub lagging_nodes: Vec<NodeId>,
+    pub lag_report_count: u64,
     /// Replaces `FEATURE_LEVEL`.
     pub feature_level: Option<u32>,
     /// Each is found and open.
@@ -150,6 +153,7 @@ pub struct Model {
     pub volume_batches: Vec<Vec<VolumeId>>,
     pub events: Vec<api::Event>,
     pub verify_requests: Vec<(StreamId, u64)>,
+    pub demotion_verdicts: Vec<voldrain_types::DemotionVerdict>,
     pub results: BTreeMap<CommandId, Result<Reply, ApiError>>,
     in_flight: Option<(Transaction, Timestamp)>,
     indexes: BTreeMap<NodeId, usize>,
@@ -186,6 +190,7 @@ impl Model {
             volume_batches: Vec::new(),
             events: Vec::new(),
             verify_requests: Vec::new(),
+            demotion_verdicts: Vec::new(),
             results: BTreeMap::new(),
             in_flight: None,
             indexes: BTreeMap::new(),
@@ -409,6 +414,9 @@ impl Model {
             ControllerMessage::AdvanceGeneration
             | ControllerMessage::DiskSuperseded
             | ControllerMessage::SetDataAside => return node.disk_messages.push(message),
+            ControllerMessage::DemotionVerdicts { verdicts } => {
+                return self.demotion_verdicts.extend(verdicts);
+            }
             ControllerMessage::EndUnassignedAssociation { .. } => unreachable!("no model node reports one"),
             ControllerMessage::ShutdownPermitted => return node.is_shutdown_permitted = true,
             ControllerMessage::Verify { request_id, .. } => {
@@ -559,7 +567,28 @@ impl Model {
         let node = &self.nodes[index];
         if !node.is_inventory_stalled && (node.report.is_some() || !node.dirty_volumes.is_empty()) {
             let report = self.build_report(index, id);
+            for status in &report.targets {
+                let record = &self.nodes[index].inventory.volumes[&status.volume];
+                if record.allows_demotion || !record.lagging_nodes.is_empty() {
+                    let reports = vec![self.build_lag_report(index, status.volume)];
+                    self.send_message(index, NodeMessage::LagReports { reports });
+                }
+            }
             self.send_message(index, NodeMessage::Report(report));
+        }
+    }
+
+    pub fn build_lag_report(&mut self, index: usize, volume: VolumeId) -> voldrain_types::LagReport {
+        let node = &mut self.nodes[index];
+        let record = &node.inventory.volumes[&volume];
+        node.lag_report_count += 1;
+        voldrain_types::LagReport {
+            volume,
+            epoch: record.epoch,
+            membership_version: record.membership_version,
+            counter: node.lag_report_count,
+            lagging_nodes: node.lagging_nodes.clone(),
+            requested_node: None,
         }
     }
 

@@ -14,7 +14,7 @@ const LINK_OPENING_ROUND_COUNT: usize = 4;
 const MIN_OPENED_LINK_COUNT: usize = 8;
 
 fn needs_lease(volume: &Volume) -> bool {
-    volume.get_target().is_some_and(|target| !target.is_stopped() && target.needs_lease())
+    volume.get_target().is_some_and(|target| !target.is_stopped() && target.uses_lease())
 }
 
 impl<S: ReplicaStore + 'static> Replicator<S> {

@@ -3,6 +3,7 @@
 mod access;
 mod assignments;
 mod deletions;
+mod demotions;
 mod disks;
 mod leases;
 mod process;
@@ -138,7 +139,11 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.next_tick.into_iter().chain(self.context.credits.egress.get_next_deadline()).min()
+        let masking_deadline = self.context.masking.timers.peek().map(|timer| timer.0.0);
+        [self.next_tick, self.context.credits.egress.get_next_deadline(), masking_deadline]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Calls `action` with the volume, if it is here, and has `process` act on the result.

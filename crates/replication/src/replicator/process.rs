@@ -64,6 +64,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             }
             self.process_store_events();
             self.process_local_messages();
+            self.expire_masking_timers();
             if self.woken_volumes.is_empty()
                 && !self.context.credits.is_schedule_due()
                 && !self.copy_scheduler.has_pending_event()

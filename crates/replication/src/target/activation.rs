@@ -1,8 +1,9 @@
 //! How a new epoch chooses its log (I7, I9). Switchover, failover and restore differ only in what
 //! precedes this step and in which members answer.
 //!
-//! A trusted required member holds every acknowledged write, and once it is fenced no older epoch
-//! can acknowledge another. Its log is therefore a safe choice without hearing from anyone else.
+//! A trusted in-sync member holds every acknowledged write, and once it is fenced no older epoch
+//! can acknowledge another. Its log is therefore a safe choice without hearing from anyone else. At most one
+//! member lags, so the same holds for the more advanced of any two trusted required members.
 //!
 //! Any restarted member may be old. So without a trusted one, all required members are compared. A member whose
 //! storage has failed still answers, and a disk that is declared lost counts like one that returns empty.
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use voldrain_storage::{Operation, ReplicaState};
 use voldrain_types::quorum::{LogAnswer, Quorum};
-use voldrain_types::{Member, Position, ReplicaId, TargetPhase};
+use voldrain_types::{Member, Position, ReplicaId, SequenceNumber, TargetPhase};
 
 use super::log::Log;
 use super::member::{MemberState, SessionState};
@@ -29,6 +30,8 @@ fn build_answer(member: &Member, summary: &LogSummary) -> LogAnswer {
 /// What a target keeps from the start of its epoch.
 #[derive(Default)]
 pub(super) struct Activation {
+    /// The number of the epoch's first entry, once a log is chosen.
+    pub first_sequence: Option<SequenceNumber>,
     /// How long it held I/O. Set once it serves.
     pub duration: Option<Duration>,
     /// The positions that a salvage has declared committed.
@@ -40,8 +43,12 @@ pub(super) struct Activation {
 }
 
 impl Target {
-    pub(super) fn get_quorum(&self) -> Quorum<'_> {
-        Quorum { record: &self.record, lagging_nodes: &[] }
+    /// Returns the rules by which a log is chosen.
+    fn get_choice_quorum(&self, env: &TargetEnv) -> Quorum<'_> {
+        match env.context.config.has_safeguard(Safeguard::LaggingLogChoice) {
+            true => self.get_quorum(),
+            false => Quorum { record: &self.record, lagging_nodes: Some(&[]) },
+        }
     }
 
     /// Fences the members. If the local replica can be trusted, also starts the epoch on its log.
@@ -56,9 +63,10 @@ impl Target {
         if is_required && !self.record.is_initialized() {
             env.replica.discard_gaps(env.context);
         }
-        let is_trusted =
-            self.get_quorum().can_choose_early(self.record.find_member(env.context.node).into_iter())
-                && (env.replica.is_trusted() || !self.record.is_initialized());
+        let is_trusted = self
+            .get_choice_quorum(env)
+            .can_choose_early(self.record.find_member(env.context.node).into_iter())
+            && (env.replica.is_trusted() || !self.record.is_initialized());
         let Some(state) =
             env.replica.get_state(env.context).filter(|state| is_trusted && state.gaps.is_empty())
         else {
@@ -129,7 +137,7 @@ impl Target {
         let answers = logs.iter().map(|(_, summary)| summary);
         let quorum_answers =
             Vec::from_iter(logs.iter().map(|(member, summary)| build_answer(member, summary)));
-        let is_conclusive = self.get_quorum().can_choose_log(&quorum_answers, have_all_answered);
+        let is_conclusive = self.get_choice_quorum(env).can_choose_log(&quorum_answers, have_all_answered);
         // An old disk can have the latest epoch in its tail, and lack an entry that another member has committed.
         let candidates =
             answers.filter(|summary| !logs.iter().any(|(_, other)| summary.lacks_committed(other.committed)));
@@ -161,7 +169,7 @@ impl Target {
 
     fn start_epoch(&mut self, env: &mut TargetEnv) {
         self.stage = Stage::Running(Admission::Open);
-        self.append(env, Operation::StartEpoch, Class::Light);
+        self.activation.first_sequence = Some(self.append(env, Operation::StartEpoch, Class::Light));
     }
 
     pub(super) fn finish_activation(&mut self, env: &mut TargetEnv) {

@@ -91,7 +91,7 @@ impl Target {
     /// Whether the volume has no whole write in flight, and has waited long for windows that all make progress.
     pub(super) fn is_starved(&self, env: &TargetEnv) -> bool {
         let wait_start = self.flows[Direction::Write as usize].get_wait_start(env.context.now);
-        let mut awaited_members = self.members.iter().filter(|member| member.is_awaited());
+        let mut awaited_members = self.members.iter_blocking();
         !self.queues.writes.has_logged_write()
             && env.context.now >= wait_start + 2 * MAX_OVERTAKE_DURATION
             && awaited_members.all(|member| {
@@ -169,7 +169,7 @@ impl Target {
                 .min()
                 .flatten(),
         };
-        let is_waiting_for_commit = direction == Direction::Write || self.get_committed().is_none();
+        let is_waiting_for_commit = direction == Direction::Write || self.get_acknowledged().is_none();
         let member_progress_at = is_waiting_for_commit.then(|| self.get_member_progress_time(env)).flatten();
         Some(start.max(shared_progress_at.max(member_progress_at).unwrap_or_default()))
     }
@@ -179,7 +179,7 @@ impl Target {
     ///
     /// Latency alone sets no limit: a disk that commits all waiting entries at once is no faster with fewer.
     pub(super) fn limit_log_depth(&mut self, env: &TargetEnv) {
-        let awaited_members = self.members.iter().filter(|member| member.is_awaited());
+        let awaited_members = self.members.iter_blocking();
         let sent_at = awaited_members.filter_map(MemberState::get_backlog_start).min();
         if sent_at.is_some_and(|time| env.context.get_age(time) > MAX_LOG_LATENCY) {
             self.max_log_depth = 0;
@@ -189,13 +189,13 @@ impl Target {
     /// Applies that limit in advance to a light volume that turns busy while one of its disks is late.
     pub(super) fn limit_first_burst(&mut self, env: &mut TargetEnv) {
         let (now, credits) = (env.context.now, &mut env.context.credits);
-        if self.queues.writes.count_queued_writes() + self.log.entries.len() <= FIRST_BURST_DEPTH
+        if self.queues.writes.count_queued_writes() + self.log.count_unacknowledged() <= FIRST_BURST_DEPTH
             || self.flows[Direction::Write as usize].intensity.get_class(now) != Class::Light
         {
             return;
         }
         let start = now.saturating_sub(MAX_LOG_LATENCY);
-        let mut awaited_members = self.members.iter().filter(|member| member.is_awaited());
+        let mut awaited_members = self.members.iter_blocking();
         if awaited_members
             .any(|member| credits.get_window(member.get_resource()).was_late_since(start) == Some(true))
         {
@@ -205,7 +205,7 @@ impl Target {
 
     /// Returns the time that a write needs before its request timeout, to be worth logging.
     pub(super) fn estimate_commit_time(&self, env: &TargetEnv) -> Duration {
-        let awaited_members = self.members.iter().filter(|member| member.is_awaited());
+        let awaited_members = self.members.iter_blocking();
         let commit_times = awaited_members
             .map(|member| member.latency.peak * if member.is_batching() { 1 } else { COMMIT_TIME_FACTOR });
         let commit_time = commit_times.max().unwrap_or_default();

@@ -11,6 +11,10 @@ use crate::ReplicationConfig;
 pub(super) struct Log {
     /// The last entry known to be on all required members.
     pub committed: Position,
+    /// The last entry whose write may be acknowledged. It is above `committed` only after a demotion.
+    pub acknowledged: SequenceNumber,
+    /// The data of the entries between the two.
+    pub acknowledged_bytes: usize,
     pub lineage: Lineage,
     pub entries: VecDeque<Entry>,
     data_bytes: usize,
@@ -24,7 +28,14 @@ impl Log {
             "I7: the chosen log has a hole after {committed:?}"
         );
         let data_bytes = entries.iter().map(|entry| entry.operation.get_data_length()).sum();
-        Self { committed, lineage, entries, data_bytes }
+        Self {
+            committed,
+            acknowledged: committed.sequence,
+            acknowledged_bytes: 0,
+            lineage,
+            entries,
+            data_bytes,
+        }
     }
 
     pub fn get_last_position(&self) -> Position {
@@ -55,11 +66,36 @@ impl Log {
         self.get_last_position()
     }
 
+    fn count_acknowledged(&self) -> usize {
+        (self.acknowledged.0 - self.committed.sequence.0) as usize
+    }
+
+    pub fn count_unacknowledged(&self) -> usize {
+        self.entries.len() - self.count_acknowledged()
+    }
+
+    /// Returns the entries that are acknowledged and not committed.
+    pub fn iter_acknowledged(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.range(..self.count_acknowledged())
+    }
+
+    pub fn iter_unacknowledged(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.count_acknowledged()..)
+    }
+
+    pub fn acknowledge_through(&mut self, sequence: SequenceNumber) {
+        let entries = self.iter_unacknowledged().take_while(|entry| entry.position.sequence <= sequence);
+        self.acknowledged_bytes += entries.map(|entry| entry.operation.get_data_length()).sum::<usize>();
+        self.acknowledged = sequence;
+    }
+
     /// Returns the data bytes that became committed.
     pub fn commit_through(&mut self, sequence: SequenceNumber) -> usize {
+        assert!(sequence <= self.acknowledged, "I6: entry {sequence} is committed before it is acknowledged");
         let previous_bytes = self.data_bytes;
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.position.sequence <= sequence) {
             self.data_bytes -= entry.operation.get_data_length();
+            self.acknowledged_bytes -= entry.operation.get_data_length();
             self.lineage.advance_position(&mut self.committed, entry.position);
         }
         previous_bytes - self.data_bytes

@@ -63,6 +63,8 @@ pub(super) struct MemberState {
     /// I4: the newest version under which this member may have been reported ready without being
     /// required. A change that requires it may commit until a newer version exists.
     pub provisional_version: Option<MembershipVersion>,
+    /// Requests complete without it, under a grant. It is still awaited, so commits and timeouts apply to it.
+    pub is_demoted: bool,
     /// The member's log is durable up to here.
     pub durable: SequenceNumber,
     /// The last barrier requested for this member.
@@ -106,6 +108,7 @@ impl MemberState {
             failed_log: None,
             is_unproven: false,
             provisional_version: None,
+            is_demoted: false,
             durable: SequenceNumber::default(),
 
             requested_barrier: 0,
@@ -126,7 +129,7 @@ impl MemberState {
         }
     }
 
-    /// Whether acknowledgements and reads wait for this member.
+    /// Whether commits wait for this member, and unless it `is_demoted` acknowledgements and reads.
     pub fn is_awaited(&self) -> bool {
         self.record.role.is_required() || self.provisional_version.is_some()
     }
@@ -186,10 +189,10 @@ impl MemberState {
         self.link.map_or(Resource::LocalWrites(self.disk), |key| Resource::Link(key, self.disk))
     }
 
-    pub fn get_status(&self, committed: SequenceNumber, is_promotable: bool) -> MemberStatus {
+    pub fn get_status(&self, needed: SequenceNumber, is_promotable: bool) -> MemberStatus {
         let health = match self.failure {
             Some(reason) => MemberHealth::Failed(reason),
-            None if self.is_complete() && is_promotable && self.durable >= committed => MemberHealth::Ready,
+            None if self.is_complete() && is_promotable && self.durable >= needed => MemberHealth::Ready,
             None if self.is_behind() => MemberHealth::Behind,
             None => MemberHealth::Pending,
         };
@@ -278,7 +281,8 @@ impl MemberState {
     /// Whether entries of `class` need credit from this member's window.
     ///
     /// Heavy writes need it from a syncing member too, or a member that is slower than the others would fall ever
-    /// further behind. One that has failed, has made no entry durable yet or has stalled delays nothing.
+    /// further behind. One that has failed, has made no entry durable yet or has stalled delays nothing. Nor does
+    /// a demoted one, whose backlog the log's window and `Masking::lag_bytes` limit.
     pub fn needs_credit(&self, context: &Context, class: Class) -> bool {
         let is_responsive = || {
             let stall_start = context.credits.get_stall_start(self.get_resource());
@@ -287,7 +291,7 @@ impl MemberState {
                 && !self.is_waiting_for_space
                 && stall_start.is_none_or(|start| context.get_age(start) <= context.config.member_timeout / 4)
         };
-        self.is_awaited() || (class != Class::Light && is_responsive())
+        !self.is_demoted && (self.is_awaited() || (class != Class::Light && is_responsive()))
     }
 
     /// Returns the class in which the member's window has room for an entry of `class`, if there is one.
@@ -422,6 +426,9 @@ impl MemberState {
         if let Some(start) = sample_start.filter(|_| is_measured && self.is_awaited()) {
             self.reported_latencies.record_completion(now.saturating_sub(start));
         }
+        if is_measured {
+            context.masking.record_write_latency(self.latency.latest);
+        }
         self.is_late_without_load &= !is_measured;
         if self.durable < self.sent {
             self.latency.start_sample(now, self.sent);
@@ -459,6 +466,7 @@ impl MemberState {
             failure,
             failed_log: self.failed_log.take(),
             provisional_version: self.provisional_version,
+            is_demoted: self.is_demoted,
             backoff: self.backoff,
             reported_latencies: self.reported_latencies,
             ..Self::new(self.record, self.epoch, context.now)

@@ -36,6 +36,11 @@ impl Members {
         self.iter().filter(|member| member.is_awaited())
     }
 
+    /// Returns the members that requests wait for.
+    pub fn iter_blocking(&self) -> impl Iterator<Item = &MemberState> + Clone {
+        self.iter_awaited().filter(|member| !member.is_demoted)
+    }
+
     /// Returns the replica on this node, unless its session is closed.
     pub fn get_local(&self) -> Option<&MemberState> {
         self.iter().find(|member| member.link.is_none() && !member.is_closed())
@@ -63,6 +68,7 @@ impl Target {
                 return false;
             };
             member.record = *listed;
+            member.is_demoted &= listed.role.is_required();
             if member.provisional_version.is_some_and(|version| version < record.membership_version) {
                 let is_candidate =
                     !listed.role.is_required() && member.is_complete() && member.failure.is_none();
@@ -79,6 +85,7 @@ impl Target {
             .retain(|member| record.lifecycle.get_abandoned_members().contains(&member.record));
         self.rate_limiter.set_limits(record.rate_limits);
         env.context.credits.request_schedule(Direction::Write);
+        self.demotion.follow_record(&record);
         self.record = record;
         self.has_status_change = true;
         self.open_sessions(env);

@@ -6,6 +6,7 @@
 mod abandoned;
 mod activation;
 mod admission;
+mod demotion;
 mod env;
 mod health;
 mod host_io;
@@ -14,6 +15,7 @@ mod log;
 mod member;
 mod membership;
 mod read_path;
+mod repeated_reads;
 mod restore;
 mod salvage;
 mod status;
@@ -28,6 +30,7 @@ use voldrain_types::{
 
 use self::activation::Activation;
 use self::admission::Flow;
+use self::demotion::Demotion;
 pub(crate) use self::env::TargetEnv;
 use self::host_io::HostQueues;
 use self::log::Log;
@@ -66,6 +69,7 @@ pub(crate) struct Target {
     activation: Activation,
     log: Log,
     members: Members,
+    demotion: Demotion,
     /// The members that the salvage has given up, until they have answered.
     unfenced_members: Vec<MemberState>,
     queues: HostQueues,
@@ -100,6 +104,7 @@ impl Target {
             activation: Activation::default(),
             log: Log::default(),
             members: Members::default(),
+            demotion: Demotion::new(context, &record),
             unfenced_members: (record.lifecycle.get_abandoned_members().iter())
                 .filter(|member| member.node != context.node)
                 .map(|member| MemberState::new(*member, epoch, context.now))
@@ -151,6 +156,13 @@ impl Target {
         Some(self.log.committed).filter(|position| position.epoch == self.record.epoch && !self.is_stopped())
     }
 
+    /// Returns the last acknowledged entry, once the first entry of this epoch is among them (I7).
+    pub fn get_acknowledged(&self) -> Option<Position> {
+        let sequence = self.log.acknowledged;
+        (sequence >= self.activation.first_sequence?)
+            .then_some(Position { epoch: self.record.epoch, sequence })
+    }
+
     pub fn get_path_state(&self) -> PathState {
         match self.stage {
             Stage::AwaitingHandoff(_) => PathState::NonOptimized,
@@ -181,6 +193,7 @@ impl Target {
             member.close(env, self.log.committed.sequence);
         }
         self.log = Log::default();
+        self.finish_demotion_step(env);
         if let Stage::Running(Admission::HandingOff { requester: Some(requester) }) = previous_stage {
             self.finish_handoff(env, requester);
         }
@@ -225,8 +238,13 @@ impl Target {
     }
 
     /// Whether `recover volume` could continue from a member that this target does not wait for (I10).
-    pub fn needs_lease(&self) -> bool {
+    fn needs_lease(&self) -> bool {
         self.record.members.iter().any(|member| member.is_full() && !member.role.is_required())
+    }
+
+    /// Whether a lease lets it complete requests that it otherwise could not, as with a lagging member.
+    pub fn uses_lease(&self) -> bool {
+        self.needs_lease() || self.demotion.has_lagging_member()
     }
 
     fn lacks_lease(&self, env: &TargetEnv) -> bool {
@@ -238,12 +256,11 @@ impl Target {
             if self.has_status_change {
                 self.await_synced_members(env);
             }
+            self.update_demotion(env);
             let durable = self.get_durable_sequence(env);
             // Nothing commits before initialization, so that until then any log can replace any other.
-            if let Some(durable) = durable
-                .filter(|durable| self.record.is_initialized() && *durable > self.log.committed.sequence)
-            {
-                self.commit(env, durable);
+            if let Some(durable) = durable.filter(|_| self.record.is_initialized()) {
+                self.advance_log(env, durable);
             }
             self.set_unproven_replicas(self.list_unproven_sources(env));
             self.check_restore_sources(env);
@@ -266,12 +283,13 @@ impl Target {
             self.start_requests(env, Direction::Write);
             self.advance_reads(env);
             if let Admission::HandingOff { requester: Some(requester) } = admission
-                && self.log.entries.is_empty()
+                && self.log.count_unacknowledged() == 0
             {
                 self.stage = Stage::Running(Admission::HandingOff { requester: None });
                 self.finish_handoff(env, requester);
             }
         }
+        self.finish_demotion_step(env);
         if std::mem::take(&mut self.has_status_change) {
             self.report_status(env);
         }
@@ -309,7 +327,7 @@ impl Target {
             Stage::Running(_) => self.open_sessions(env),
         }
         let mut is_waiting = self.check_member_timeouts(env);
-        is_waiting |= !self.unfenced_members.is_empty();
+        is_waiting |= !self.unfenced_members.is_empty() || self.demotion.has_lagging_member();
         is_waiting |= self.update_reported_position(env);
         is_waiting |= self.probe_lagging_members(env);
         is_waiting |= self.check_request_timeouts(env);

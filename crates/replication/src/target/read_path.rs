@@ -1,16 +1,19 @@
 //! Host reads, and the reads that complete a partial write.
 //!
-//! Reads see only committed blocks (I6) and wait for a barrier (I5). A corrupt block is repaired, and read again.
+//! Reads see the committed blocks under the acknowledged entries (I6), and wait for a barrier (I5).
+//! A corrupt block is repaired, and read again.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
-use voldrain_storage::WeakBlock;
+use bytes::{Bytes, BytesMut};
+use voldrain_storage::{Operation, WeakBlock};
 use voldrain_types::quorum::find_common_position;
 use voldrain_types::{HostError, HostId, Timestamp};
 
 use super::host_io::{BLOCK_BYTES, RequestTimes, get_covering_blocks};
+use super::log::Log;
+use super::repeated_reads::Repeat;
 use super::restore::fetch_missing_blocks;
 use super::{Target, TargetEnv};
 use crate::Safeguard;
@@ -20,7 +23,7 @@ use crate::flow::{Direction, Turn, TurnOutcome};
 /// A disk that still cannot return a block after this many repairs for one read has failed.
 const MAX_REPAIRS_PER_BLOCK: u8 = 4;
 
-enum ReadState {
+pub(super) enum ReadState {
     /// Waiting for the target to serve, or for credit.
     Held,
     Reading,
@@ -41,15 +44,17 @@ pub(super) enum ReadPurpose {
     Merge,
 }
 
-struct Read {
+pub(super) struct Read {
     /// Ascending within the queue.
     store_tag: u64,
     host: HostId,
     purpose: ReadPurpose,
-    bytes: Range<u64>,
-    times: RequestTimes,
-
-    state: ReadState,
+    pub bytes: Range<u64>,
+    pub times: RequestTimes,
+    pub state: ReadState,
+    /// The acknowledged and uncommitted operations on its blocks, from its first attempt. They may leave the log while it runs.
+    overlay: Option<Vec<Operation>>,
+    pub repeat: Repeat,
     /// The first corrupt block of the last attempt, and how often it has been queued for repair.
     repaired_block: Option<(u64, u8)>,
     /// A block that a repair has found on no member.
@@ -75,6 +80,36 @@ impl Read {
         ReadState::Repairing
     }
 
+    /// Call it before any replica is read. All attempts share one overlay, which is then no newer than their commits.
+    pub fn capture_overlay(&mut self, log: &Log) {
+        let blocks = get_covering_blocks(&self.bytes);
+        let overlaps = |other: Range<u64>| other.start < blocks.end && blocks.start < other.end;
+        self.overlay.get_or_insert_with(|| {
+            let operations = log.iter_acknowledged().map(|entry| &entry.operation);
+            operations.filter(|operation| overlaps(operation.get_blocks())).cloned().collect()
+        });
+    }
+
+    /// Returns `data`, the committed contents of the covering blocks, with the overlay's writes.
+    fn apply_overlay(&self, data: Bytes) -> Bytes {
+        let Some(overlay) = self.overlay.as_ref().filter(|overlay| !overlay.is_empty()) else { return data };
+        let (blocks, mut data) = (get_covering_blocks(&self.bytes), BytesMut::from(data));
+        for operation in overlay {
+            let changed = operation.get_blocks();
+            let (start, end) = (changed.start.max(blocks.start), changed.end.min(blocks.end));
+            let get_bytes = |first_block| {
+                ((start - first_block) * BLOCK_BYTES) as usize..((end - first_block) * BLOCK_BYTES) as usize
+            };
+            let destination = &mut data[get_bytes(blocks.start)];
+            match operation {
+                Operation::Write { data, .. } => destination.copy_from_slice(&data[get_bytes(changed.start)]),
+                Operation::Zero { .. } => destination.fill(0),
+                _ => {}
+            }
+        }
+        data.freeze()
+    }
+
     /// Whether the read can go to the store.
     fn is_due(&self, catch_up: &CatchUp) -> bool {
         match self.state {
@@ -96,7 +131,7 @@ impl Read {
 
 #[derive(Default)]
 pub(super) struct ReadPath {
-    queue: VecDeque<Read>,
+    pub queue: VecDeque<Read>,
 }
 
 impl ReadPath {
@@ -106,6 +141,10 @@ impl ReadPath {
 
     pub fn get_oldest_arrival(&self) -> Option<Timestamp> {
         Some(self.queue.front()?.times.queued_at)
+    }
+
+    pub fn get_oldest_barrier(&self) -> Option<u64> {
+        self.queue.iter().find_map(|read| Some(read.get_host_request()?.1))
     }
 
     pub fn get_newest_length(&self) -> u64 {
@@ -145,6 +184,7 @@ impl ReadPath {
         bytes: Range<u64>,
         times: RequestTimes,
     ) {
+        env.context.masking.record_read(env.context.now);
         self.queue.push_back(Read {
             store_tag: env.context.allocate_tag(),
             host,
@@ -152,6 +192,8 @@ impl ReadPath {
             bytes,
             times,
             state: ReadState::Held,
+            overlay: None,
+            repeat: Repeat::Possible,
             repaired_block: None,
             lost_block: None,
             disputed_blocks: None,
@@ -183,6 +225,10 @@ impl Target {
             return Ok(());
         };
         let read = &mut self.queues.reads.queue[index];
+        // Another replica has answered first.
+        if !matches!(read.state, ReadState::Reading) {
+            return Ok(());
+        }
         let result = match (result, read.disputed_blocks.take()) {
             (Ok(data), None) if !weak_blocks.is_empty() => {
                 let blocks = (read.bytes.start / BLOCK_BYTES, data);
@@ -206,7 +252,7 @@ impl Target {
     }
 
     /// Gives `self.queues.reads.queue[index]` its data, or requests the repair of the blocks in `result`.
-    fn finish_read_attempt(
+    pub(super) fn finish_read_attempt(
         &mut self,
         env: &mut TargetEnv,
         index: usize,
@@ -215,6 +261,8 @@ impl Target {
         let read = &mut self.queues.reads.queue[index];
         read.state = match result {
             Ok(data) => {
+                let has_overlay = env.context.config.has_safeguard(Safeguard::ReadOverlay);
+                let data = if has_overlay { read.apply_overlay(data) } else { data };
                 let start = (read.bytes.start % BLOCK_BYTES) as usize;
                 let length = (read.bytes.end - read.bytes.start) as usize;
                 ReadState::Finished(Ok(if length == data.len() {
@@ -264,7 +312,10 @@ impl Target {
         if !env.context.config.has_safeguard(Safeguard::ReadConfirmation) {
             return u64::MAX;
         }
-        let barriers = self.members.iter_awaited().map(|member| member.get_confirmed_barrier(env.context));
+        // A new epoch may have fenced only the local replica and the demoted one, so the local session always counts.
+        let members =
+            self.members.iter_awaited().filter(|member| !member.is_demoted || member.link.is_none());
+        let barriers = members.map(|member| member.get_confirmed_barrier(env.context));
         find_common_position(barriers).filter(|_| !self.lacks_lease(env)).unwrap_or(0)
     }
 
@@ -279,6 +330,7 @@ impl Target {
                 (read.state, read.disputed_blocks) = (ReadState::Held, verdict.disputed_blocks);
             }
         }
+        self.repeat_late_reads(env);
         let Some(needed_barrier) =
             self.queues.reads.queue.iter().rev().find_map(|read| Some(read.get_host_request()?.1))
         else {
@@ -305,7 +357,7 @@ impl Target {
 
     pub(super) fn start_reads(&mut self, env: &mut TargetEnv, turn: Turn) -> TurnOutcome {
         if self.queues.reads.queue.is_empty()
-            || self.get_committed().is_none()
+            || self.get_acknowledged().is_none()
             || self.is_blocked_by_restore()
         {
             return TurnOutcome::Finished;
@@ -349,6 +401,7 @@ impl Target {
             let charge = context.credits.charge(now, resource, class, length_bytes);
             flow.usage.add_request(now, length_bytes);
             read.state = ReadState::Reading;
+            read.capture_overlay(&self.log);
             context.reads.insert(read.store_tag, (self.record.id, resource, charge));
             context.store.start_read(read.store_tag, env.replica.id, blocks);
         }

@@ -10,6 +10,7 @@ impl Target {
     /// Makes the next `advance` report the status, whether or not it has changed.
     pub fn forget_reported_status(&mut self) {
         self.reported_status = None;
+        self.demotion.forget_report();
         self.has_status_change = true;
     }
 
@@ -24,7 +25,11 @@ impl Target {
         };
         let is_wait_needed = env.context.config.has_safeguard(Safeguard::ProvisionalMembership);
         let get_status = |member: &MemberState| {
-            member.get_status(self.log.committed.sequence, member.is_awaited() || !is_wait_needed)
+            // A required member may lag, and the lagging set says so. Any other must lack nothing when it is promoted.
+            let needs_acknowledged = !member.record.role.is_required()
+                && env.context.config.has_safeguard(Safeguard::InSyncPromotion);
+            let needed = if needs_acknowledged { self.log.acknowledged } else { self.log.committed.sequence };
+            member.get_status(needed, member.is_awaited() || !is_wait_needed)
         };
         let status = TargetStatus {
             volume: self.record.id,

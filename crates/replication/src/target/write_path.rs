@@ -174,7 +174,7 @@ impl Target {
         let flow = &mut self.flows[Direction::Write as usize];
         let (length_bytes, depth) = (
             self.queues.get_next_length(Direction::Write),
-            self.queues.writes.queued_writes.len() + self.log.entries.len(),
+            self.queues.writes.queued_writes.len() + self.log.count_unacknowledged(),
         );
         let class = flow.intensity.classify_request(&env.context.config, now, length_bytes as usize, depth);
         let quantum_end = flow.usage.get_bytes(now) + env.context.credits.get_quantum_bytes();
@@ -198,7 +198,8 @@ impl Target {
         self.return_expiring_writes(env);
         while !self.queues.writes.is_merging
             && !self.log.is_full(&env.context.config)
-            && (self.log.entries.len() < self.max_log_depth || !self.queues.writes.has_logged_write())
+            && (self.log.count_unacknowledged() < self.max_log_depth
+                || !self.queues.writes.has_logged_write())
             && !self.members.iter().any(|member| member.is_awaited() && member.is_waiting_for_space)
             && let Some(write) = self.queues.writes.queued_writes.front()
         {
@@ -207,9 +208,10 @@ impl Target {
             }
             let blocks = get_covering_blocks(&write.bytes);
             if !(write.bytes.start | write.bytes.end).is_multiple_of(BLOCK_BYTES) {
-                // The rest of the block comes from the store, so no uncommitted entry may change it.
+                // The rest of the block comes from a read, so no unacknowledged entry may change it.
                 // Later writes wait behind this one until it is merged.
-                let mut logged_blocks = self.log.entries.iter().map(|entry| entry.operation.get_blocks());
+                let mut logged_blocks =
+                    self.log.iter_unacknowledged().map(|entry| entry.operation.get_blocks());
                 if !logged_blocks.any(|logged| logged.start < blocks.end && blocks.start < logged.end) {
                     self.queues.writes.is_merging = true;
                     self.queues.reads.push_read(
@@ -246,7 +248,7 @@ impl Target {
             }
             let Some(write) = self.queues.writes.take_write_part(max_bytes) else { break };
             let flow = &mut self.flows[Direction::Write as usize];
-            if self.log.entries.is_empty() {
+            if self.log.count_unacknowledged() == 0 {
                 flow.progress_at = now;
             }
             // A write counts when its last part is logged, so the volume keeps its turn until then.
@@ -321,12 +323,12 @@ impl Target {
             && !self.lacks_lease(env)
     }
 
-    /// Returns the number up to which all awaited members are durable, if it may be committed.
+    /// Returns the number up to which all members that requests wait for are durable, if it may be acknowledged.
     pub(super) fn get_durable_sequence(&self, env: &TargetEnv) -> Option<SequenceNumber> {
         if !self.may_commit(env) {
             return None;
         }
-        let sequences = self.members.iter_awaited().map(MemberState::get_complete_sequence);
+        let sequences = self.members.iter_blocking().map(MemberState::get_complete_sequence);
         if env.context.config.has_safeguard(Safeguard::WaitForAllMembers) {
             find_common_position(sequences)
         } else {
@@ -334,14 +336,30 @@ impl Target {
         }
     }
 
-    pub(super) fn commit(&mut self, env: &mut TargetEnv, sequence: SequenceNumber) {
+    /// Acknowledges the entries up to `durable`, and commits those that a demoted member has too.
+    pub(super) fn advance_log(&mut self, env: &mut TargetEnv, durable: SequenceNumber) {
+        let new_count = durable.0.saturating_sub(self.log.acknowledged.0) as usize;
+        if new_count > 0 {
+            self.flows[Direction::Write as usize].progress_at = env.context.now;
+            self.max_log_depth = self.max_log_depth.saturating_add(new_count);
+            self.log.acknowledge_through(durable);
+        }
+        let demoted =
+            self.members.iter().filter(|member| member.is_demoted).map(MemberState::get_complete_sequence);
+        let committable = find_common_position(demoted.chain([Some(durable)]));
+        if let Some(sequence) = committable.filter(|sequence| *sequence > self.log.committed.sequence) {
+            self.commit(env, sequence);
+        }
+        if new_count > 0 {
+            self.acknowledge_writes(env);
+        }
+    }
+
+    fn commit(&mut self, env: &mut TargetEnv, sequence: SequenceNumber) {
         // The log is about to drop these entries.
         self.members
             .iter_mut()
             .for_each(|member| member.send_entries_through(env, &self.log, sequence, Class::Heavy));
-        self.flows[Direction::Write as usize].progress_at = env.context.now;
-        self.max_log_depth =
-            self.max_log_depth.saturating_add((sequence.0 - self.log.committed.sequence.0) as usize);
         let committed_bytes = self.log.commit_through(sequence);
         let is_announced = committed_bytes >= MIN_ANNOUNCED_COMMIT_BYTES && self.log.entries.is_empty();
         self.committed_at = env.context.now;
@@ -349,8 +367,6 @@ impl Target {
         for member in self.members.iter_mut().filter(|member| member.link.is_none() || is_announced) {
             member.send_commit(env, sequence);
         }
-        let copy_count = self.count_copies(env, sequence);
-        self.acknowledge_writes(env, copy_count);
     }
 
     /// Returns on how many members the entry `sequence` is durable, and checks that it may be acknowledged.
@@ -363,7 +379,9 @@ impl Target {
                 copy_count >= usize::from(self.record.min_copies),
                 "I3: volume {name} would acknowledge entry {sequence} on {copy_count} copies"
             );
-            for required in self.record.iter_required_members() {
+            for required in
+                self.record.iter_required_members().filter(|member| self.get_quorum().is_in_sync(member))
+            {
                 assert!(
                     self.members
                         .iter()
@@ -376,11 +394,13 @@ impl Target {
         copy_count
     }
 
-    fn acknowledge_writes(&mut self, env: &mut TargetEnv, copy_count: usize) {
-        let committed = self.log.committed.sequence;
-        while let Some((_, tag, _)) =
-            self.queues.writes.logged_writes.pop_front_if(|(sequence, ..)| *sequence <= committed)
+    fn acknowledge_writes(&mut self, env: &mut TargetEnv) {
+        let (committed, acknowledged) = (self.log.committed.sequence, self.log.acknowledged);
+        let copy_count = self.count_copies(env, acknowledged);
+        while let Some((sequence, tag, _)) =
+            self.queues.writes.logged_writes.pop_front_if(|(sequence, ..)| *sequence <= acknowledged)
         {
+            env.context.statistics.early_write_count += u64::from(sequence > committed);
             env.context.statistics.single_copy_write_count +=
                 u64::from(copy_count < 2 && self.record.replica_count > 1);
             env.context.respond_to_host(tag, Ok(Bytes::new()));

@@ -1,6 +1,7 @@
 //! Drives a simulated node's `NodeCore`.
 
 use std::time::Duration;
+use voldrain_types::DemotionVerdict;
 
 use rand::Rng;
 use voldrain_node_core::{Config, Exit, NodeCore, Output, ShardCommand};
@@ -108,7 +109,7 @@ impl NodeProcess {
             ShardCommand::RenewLease { .. } | ShardCommand::EndUnassignedAssociation(_) => {
                 0..self.shards.len()
             }
-            ShardCommand::Verify { volume, .. } => {
+            ShardCommand::Verify { volume, .. } | ShardCommand::Demotion(DemotionVerdict { volume, .. }) => {
                 let index = usize::from(volume.get_shard_index(environment.settings.shard_count));
                 index..index + 1
             }

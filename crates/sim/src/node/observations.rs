@@ -66,8 +66,10 @@ impl NodeProcess {
             environment.monitor.observe_saved_record(saved);
         }
         if let Some((replica, state)) = states.find(|(_, state)| state.volume == volume) {
-            environment.monitor.check_copy_count(replica, state);
-            environment.monitor.observe_acknowledgement(volume, state.committed);
+            let acknowledged =
+                self.shards[shard].core.replicator.get_acknowledged(volume).unwrap_or(state.committed);
+            environment.monitor.check_copy_count(volume, replica, acknowledged);
+            environment.monitor.observe_acknowledgement(volume, acknowledged);
         }
         // The shard has one counter for all volumes, so this adds to the check above only if none may use one copy.
         let count = self.shards[shard].core.replicator.get_statistics().single_copy_write_count;

@@ -4,6 +4,7 @@ mod backfill;
 mod bad_sectors;
 mod cold_starts;
 mod congestion;
+mod demotion;
 mod disk_loss;
 mod forks;
 mod gray_failures;

@@ -2,6 +2,7 @@
 
 mod activity;
 mod credentials;
+mod demotion;
 mod disk;
 mod host;
 mod inventory;
@@ -14,6 +15,7 @@ mod volume;
 use voldrain_schema::{DecodeError, Schema, StreamMessage, define_schema};
 
 use self::credentials::CredentialStatus;
+use self::demotion::{DemotionVerdict, LagReport};
 use self::disk::{DiskClaim, FoundDisk};
 use self::node::{Hello, NodeStatistics};
 use self::status::{Report, VerifyResult};
@@ -33,6 +35,7 @@ define_schema! {
         10 => Credentials(CredentialStatus),
         6 => GenerationAdvanced { 1 => disks: Vec<DiskClaim>, },
         60 => DisksFound { 1 => disks: Vec<FoundDisk>, },
+        200 => LagReports { 1 => reports: Vec<LagReport>, },
     }
 
     oneof ControllerMessage for control::ControllerMessage {
@@ -59,6 +62,7 @@ define_schema! {
         8 => DiskSuperseded,
         9 => SetDataAside,
         70 => EndUnassignedAssociation { 1 => host: u32, },
+        200 => DemotionVerdicts { 1 => verdicts: Vec<DemotionVerdict>, },
     }
 }
 

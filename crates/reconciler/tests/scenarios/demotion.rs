@@ -1,0 +1,232 @@
+//! The leader's part of demotion: its grants, and what it refuses while a member lags.
+
+use std::time::Duration;
+
+use voldrain_api::{self as api, ErrorKind, NodeState, Role};
+use voldrain_reconciler::{Command, Record};
+use voldrain_types::control::NodeMessage;
+use voldrain_types::{LagReport, MIN_FEATURE_LEVEL, NodeId, VolumeId, VolumeRecord};
+
+use crate::model::Model;
+use crate::operator::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn get_node_id(index: usize) -> NodeId {
+    NodeId(index as u32 + 1)
+}
+
+/// Returns `node_count` nodes, and a volume on the first three with its target on node 0.
+fn create_cluster(node_count: usize) -> Model {
+    let mut model = Model::new(node_count, node_count);
+    model.create_volumes(vec![api::VolumeSpec { demotion: Some(true), ..build_spec("volume", &[0, 1, 2]) }]);
+    model
+}
+
+fn build_set_demotion(is_allowed: bool) -> Command {
+    let request = api::SetVolumeRequest { demotion: Some(is_allowed), ..Default::default() };
+    Command::SetVolume { volume: "volume".into(), request }
+}
+
+impl Model {
+    fn send_lag_report(&mut self, report: LagReport) {
+        self.send_message(0, NodeMessage::LagReports { reports: vec![report] });
+        self.run_for(Duration::from_millis(10));
+    }
+
+    /// Returns whether the target on node 0 gets the grant for node `index`, with a report that `change` has altered.
+    fn request_demotion_with(&mut self, index: usize, change: impl FnOnce(&mut LagReport)) -> bool {
+        let mut report =
+            LagReport { requested_node: Some(get_node_id(index)), ..self.build_lag_report(0, VolumeId(1)) };
+        change(&mut report);
+        self.send_lag_report(report);
+        let is_granted = self.demotion_verdicts.pop().expect("each request is answered").is_granted;
+        if is_granted {
+            self.nodes.iter_mut().for_each(|node| node.lagging_nodes = vec![get_node_id(index)]);
+        }
+        is_granted
+    }
+
+    fn request_demotion(&mut self, index: usize) -> bool {
+        self.request_demotion_with(index, |_| ())
+    }
+
+    fn readmit_member(&mut self) {
+        self.nodes.iter_mut().for_each(|node| node.lagging_nodes.clear());
+        let report = self.build_lag_report(0, VolumeId(1));
+        self.send_lag_report(report);
+    }
+
+    fn list_lagging_nodes(&self) -> Vec<String> {
+        self.get_volume().lag.map(|lag| lag.nodes).unwrap_or_default()
+    }
+
+    fn read_stored_record(&self) -> VolumeRecord {
+        let mut records = self.store.values().map(|bytes| Record::decode(bytes).unwrap());
+        let volume =
+            records.find_map(|record| if let Record::Volume(volume) = record { Some(volume) } else { None });
+        VolumeRecord::clone(&volume.unwrap().record)
+    }
+}
+
+#[test]
+fn grant_and_readmission_change_no_record() {
+    let mut model = create_cluster(3);
+    let record = model.read_stored_record();
+    assert!(model.request_demotion(2));
+    model.run_for(5 * SECOND);
+    assert_eq!(
+        (model.list_lagging_nodes(), model.get_volume().health),
+        (get_names(&[2]), api::VolumeHealth::Healthy)
+    );
+    model.readmit_member();
+    assert_eq!((model.list_lagging_nodes(), model.read_stored_record()), (Vec::new(), record));
+}
+
+#[test]
+fn second_member_is_demoted_only_after_the_readmission_of_the_first() {
+    let mut model = create_cluster(3);
+    assert!(model.request_demotion(2) && !model.request_demotion(1));
+    model.readmit_member();
+    assert!(model.request_demotion(1));
+}
+
+#[test]
+fn outdated_report_gets_no_grant() {
+    let changes: [fn(&mut LagReport); 3] = [
+        |report| report.epoch.0 -= 1,
+        |report| report.membership_version.0 -= 1,
+        |report| report.counter = 1,
+    ];
+    for change in changes {
+        let mut model = create_cluster(3);
+        assert!(!model.request_demotion_with(2, change));
+        assert!(model.request_demotion(2));
+    }
+}
+
+#[test]
+fn older_report_does_not_end_a_grant() {
+    let mut model = create_cluster(3);
+    let older_report = model.build_lag_report(0, VolumeId(1));
+    assert!(model.request_demotion(2));
+    model.send_lag_report(older_report);
+    assert_eq!(model.list_lagging_nodes(), get_names(&[2]));
+}
+
+#[test]
+fn two_copies_remain_whatever_min_copies_is() {
+    let mut model = Model::new(2, 2);
+    model.create_volumes(vec![api::VolumeSpec {
+        demotion: Some(true),
+        min_copies: Some(1),
+        ..build_spec("volume", &[0, 1])
+    }]);
+    assert!(!model.request_demotion(1));
+}
+
+#[test]
+fn new_leader_calls_no_member_in_sync_until_the_target_reports() {
+    let mut model = create_cluster(3);
+    model.nodes[0].is_cut_off = true;
+    model.restart_controller();
+    assert_eq!(model.list_lagging_nodes(), get_names(&[0, 1, 2]));
+    model.wait_until("the volume fails over", |model| {
+        model.get_volume().ready && model.get_volume().target_node != "node-0"
+    });
+    assert_eq!(model.list_lagging_nodes(), get_names(&[]));
+}
+
+#[test]
+fn failover_prefers_the_member_in_sync_and_records_the_lagging_one() {
+    for lagging_index in 1..3 {
+        let mut model = create_cluster(3);
+        assert!(model.request_demotion(lagging_index));
+        model.kill_node(0);
+        model.run_for(10 * SECOND);
+        assert_eq!(model.get_volume().target_node, get_name(3 - lagging_index));
+        assert_eq!(model.read_stored_record().lagging_nodes, [get_node_id(lagging_index)]);
+        assert_eq!(
+            model.read_stored_record().iter_required_members().count(),
+            3,
+            "one member would be in sync"
+        );
+    }
+}
+
+#[test]
+fn retirement_waits_for_the_readmission_and_allows_no_further_grant() {
+    let mut model = create_cluster(3);
+    assert!(model.request_demotion(2));
+    model.drain(&[1], "patch", true);
+    model.run_for(5 * SECOND);
+    assert_eq!(
+        (model.get_role(1), model.list_blocker_reasons(1)),
+        (Some(Role::InSync), vec!["pending".to_owned()])
+    );
+    assert!(!model.request_demotion(2));
+    model.readmit_member();
+    model.wait_for_state(&[1], NodeState::Retired);
+}
+
+#[test]
+fn ok_to_stop_ignores_a_demotion_of_under_a_second() {
+    let mut model = create_cluster(3);
+    assert!(model.request_demotion(2));
+    assert!(model.check_ok_to_stop(&[1]).ok);
+    model.run_for(2 * SECOND);
+    assert!(!model.check_ok_to_stop(&[1]).ok && model.check_ok_to_stop(&[2]).ok);
+}
+
+#[test]
+fn recovery_from_the_lagging_member_alone_needs_the_others_powered_off() {
+    let mut model = create_cluster(7);
+    assert!(model.request_demotion(2));
+    (0..2).for_each(|index| model.kill_node(index));
+    model.run_for(10 * SECOND);
+    let build_recovery = |powered_off_nodes| {
+        let request = api::RecoverRequest {
+            from_node: get_name(2),
+            accept_data_loss: true,
+            powered_off_nodes,
+            accept_unproven_replicas: false,
+        };
+        Command::Recover { volume: "volume".into(), request }
+    };
+    let error = model.execute(build_recovery(Vec::new())).unwrap_err();
+    assert!(
+        error.kind == ErrorKind::Unsafe && error.message.contains("--powered-off node-0,node-1"),
+        "{error}"
+    );
+    model.execute(build_recovery(get_names(&[0, 1]))).unwrap();
+}
+
+#[test]
+fn disallowed_demotion_keeps_the_lagging_member_in_the_record_until_its_readmission() {
+    let mut model = create_cluster(3);
+    assert!(model.request_demotion(2));
+    model.execute(build_set_demotion(false)).unwrap();
+    model.restart_controller();
+    assert_eq!(model.list_lagging_nodes(), get_names(&[2]));
+    model.run_for(10 * SECOND);
+    model.readmit_member();
+    model.run_for(SECOND);
+    assert_eq!(model.read_stored_record().lagging_nodes, []);
+    assert!(!model.request_demotion(2));
+}
+
+#[test]
+fn demotion_is_allowed_only_once_every_node_is_upgraded() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    model.restart_node_with(2, |node| node.feature_level = Some(MIN_FEATURE_LEVEL));
+    let error = model.execute(build_set_demotion(true)).unwrap_err();
+    assert!(error.message.contains("upgrade voldrain on node-2"), "{error}");
+    model.restart_node_with(2, |node| node.feature_level = None);
+    model.wait_until_healthy();
+    assert!(!model.request_demotion(2));
+    model.execute(build_set_demotion(true)).unwrap();
+    model.run_for(SECOND);
+    assert!(model.request_demotion(2));
+    assert!(model.store.values().any(|bytes| bytes[0] == 4), "release 0.4.0 could lead");
+}

@@ -1,0 +1,327 @@
+//! Completes requests without one late member, once the leader has granted that (I3, I11).
+//!
+//! A member is in the lagging set from its grant until it holds every acknowledged entry, and the report that omits it
+//! ends the grant. While the grant is in use the member is *demoted*: it still gets every entry, and commits wait for it.
+//! The log keeps what it lacks, so a full window blocks writes as before.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use voldrain_types::quorum::Quorum;
+use voldrain_types::{DemotionVerdict, LagReport, NodeId, Timestamp, VolumeRecord};
+
+use super::member::MemberState;
+use super::{Target, TargetEnv};
+use crate::context::Context;
+use crate::flow::Direction;
+use crate::{Output, Safeguard};
+
+/// A grant outlives its use by this long, so that a member which is often late costs few requests.
+const IDLE_GRANT_DURATION: Duration = Duration::from_millis(50);
+/// After this long the target waits again for a member that has made progress within `PROGRESS_TIMEOUT`.
+const MAX_GRANT_DURATION: Duration = Duration::from_secs(1);
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(250);
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy)]
+struct Grant {
+    node: NodeId,
+    granted_at: Timestamp,
+    /// When its use last began or ended.
+    changed_at: Timestamp,
+}
+
+/// All other members have reached `goal`, a sequence number or a barrier, and the one on `node` has not.
+#[derive(Clone, Copy)]
+struct Delay {
+    node: NodeId,
+    goal: u64,
+    since: Timestamp,
+}
+
+pub(super) struct Demotion {
+    lagging_nodes: Vec<NodeId>,
+    grant: Option<Grant>,
+    /// By `Direction`.
+    delays: [Option<Delay>; 2],
+    /// The request of the latest report, until its verdict.
+    requested_node: Option<NodeId>,
+    request_after: Timestamp,
+    report_counter: u64,
+    is_report_due: bool,
+    /// This target's part of `Masking::lag_bytes`.
+    lag_bytes: usize,
+    /// Its current entry in `Masking::timers`.
+    deadline: Option<Timestamp>,
+}
+
+impl Demotion {
+    pub fn new(context: &Context, record: &VolumeRecord) -> Self {
+        let mut lagging_nodes = record.lagging_nodes.clone();
+        lagging_nodes.retain(|_| context.config.has_safeguard(Safeguard::InheritedLag));
+        Self {
+            lagging_nodes,
+            grant: None,
+            delays: [None; 2],
+            requested_node: None,
+            request_after: Timestamp::ZERO,
+            report_counter: 0,
+            is_report_due: true,
+            lag_bytes: 0,
+            deadline: None,
+        }
+    }
+
+    pub fn has_lagging_member(&self) -> bool {
+        !self.lagging_nodes.is_empty()
+    }
+
+    /// Repeats the report for a new stream, and discards the verdict that an earlier leader may still send.
+    pub fn forget_report(&mut self) {
+        (self.requested_node, self.is_report_due) = (None, true);
+    }
+
+    /// Removes the members that `record` does not require.
+    pub fn follow_record(&mut self, record: &VolumeRecord) {
+        let is_required =
+            |node: &NodeId| record.find_member(*node).is_some_and(|member| member.role.is_required());
+        self.is_report_due |= self.lagging_nodes.extract_if(.., |node| !is_required(node)).count() > 0;
+        self.is_report_due |= self.requested_node.take_if(|node| !is_required(node)).is_some();
+        self.grant.take_if(|grant| !is_required(&grant.node));
+    }
+}
+
+impl MemberState {
+    fn get_position(&self, context: &Context, direction: Direction) -> Option<u64> {
+        match direction {
+            Direction::Read => self.get_confirmed_barrier(context),
+            Direction::Write => self.get_complete_sequence().map(|sequence| sequence.0),
+        }
+    }
+}
+
+impl Target {
+    pub(super) fn get_quorum(&self) -> Quorum<'_> {
+        Quorum { record: &self.record, lagging_nodes: Some(&self.demotion.lagging_nodes) }
+    }
+
+    pub fn get_masking_deadline(&self) -> Option<Timestamp> {
+        self.demotion.deadline
+    }
+
+    pub fn handle_demotion_verdict(&mut self, env: &mut TargetEnv, verdict: DemotionVerdict) {
+        let (config, demotion) = (&env.context.config, &mut self.demotion);
+        let is_latest =
+            verdict.counter == demotion.report_counter || !config.has_safeguard(Safeguard::LatestGrant);
+        let Some(node) = demotion.requested_node.take_if(|_| is_latest && verdict.epoch == self.record.epoch)
+        else {
+            return;
+        };
+        if verdict.is_granted || !config.has_safeguard(Safeguard::DemotionGrant) {
+            self.accept_grant(env, node);
+        } else {
+            demotion.request_after = env.context.now + REFUSAL_BACKOFF;
+            env.context.statistics.refused_demotion_count += 1;
+        }
+    }
+
+    fn accept_grant(&mut self, env: &TargetEnv, node: NodeId) {
+        let (now, demotion) = (env.context.now, &mut self.demotion);
+        assert!(
+            demotion.lagging_nodes.iter().all(|lagging| *lagging == node),
+            "I11: volume {} would demote node {node} while {:?} lag",
+            self.record.name,
+            demotion.lagging_nodes
+        );
+        demotion.lagging_nodes = vec![node];
+        demotion.grant = Some(Grant { node, granted_at: now, changed_at: now });
+    }
+
+    /// Whether the rules allow requests to complete without the member on `node`, given a grant (I3, I10).
+    fn may_demote(&self, env: &TargetEnv, node: NodeId) -> bool {
+        let context = &*env.context;
+        self.get_quorum().can_demote(node, |_| true)
+            && !self.is_restoring()
+            && context.lease.is_valid(context.now)
+            && context.masking.has_lag_capacity(&context.config)
+    }
+
+    /// Returns the member that alone keeps requests waiting, and when it will have done so for the demotion delay.
+    fn find_late_member(&self, context: &Context) -> Option<(NodeId, Timestamp)> {
+        let delay = context.masking.get_delay(&context.config);
+        let delays = self.demotion.delays.iter().flatten().map(|delay| (delay.node, delay.since));
+        // Writes that wait for credit have not been sent, so the entries of other volumes show the delay.
+        let is_blocked = self.flows[Direction::Write as usize].waiting_since.is_some();
+        let stalls = self.members.iter_awaited().filter(|_| is_blocked).filter_map(|member| {
+            Some((member.record.node, context.credits.get_stall_start(member.get_resource())?))
+        });
+        let is_shared = stalls.clone().filter(|(_, start)| *start + delay <= context.now).count() > 1;
+        let (node, since) = delays.chain(stalls.filter(|_| !is_shared)).min_by_key(|(_, since)| *since)?;
+        Some((node, since + delay))
+    }
+
+    /// Notes which member, if any, is the only one that the oldest request of `direction` waits for.
+    fn track_delay(&mut self, context: &Context, direction: Direction) {
+        let needed = match direction {
+            Direction::Read => self.queues.reads.get_oldest_barrier(),
+            Direction::Write => (self.log.count_unacknowledged() > 0).then(|| self.log.acknowledged.0 + 1),
+        };
+        let delay = &mut self.demotion.delays[direction as usize];
+        let Some(needed) = needed else { return *delay = None };
+        let positions =
+            self.members.iter_awaited().map(|member| (member, member.get_position(context, direction)));
+        if delay.is_some_and(|delay| {
+            positions
+                .clone()
+                .any(|(member, position)| member.record.node == delay.node && position < Some(delay.goal))
+        }) {
+            return;
+        }
+        let mut late_members = positions.clone().filter(|(_, position)| *position < Some(needed));
+        *delay = late_members.next().filter(|_| late_members.next().is_none()).and_then(|(member, _)| {
+            let goal = positions
+                .filter_map(|(_, position)| position)
+                .filter(|position| *position >= needed)
+                .min()?;
+            // A link also carries the barriers of other volumes, which this member may never be asked for.
+            let limit =
+                if direction == Direction::Read { member.requested_barrier.max(needed) } else { goal };
+            Some(Delay { node: member.record.node, goal: goal.min(limit), since: context.now })
+        });
+    }
+
+    /// Starts or ends the use of the grant, or requests one. Call it before any request completes.
+    pub(super) fn update_demotion(&mut self, env: &mut TargetEnv) {
+        if !self.record.allows_demotion && self.demotion.grant.is_none() {
+            return;
+        }
+        let now = env.context.now;
+        [Direction::Read, Direction::Write]
+            .into_iter()
+            .for_each(|direction| self.track_delay(env.context, direction));
+        let late_node =
+            self.find_late_member(env.context).filter(|(_, due_at)| *due_at <= now).map(|(node, _)| node);
+        if let Some(grant) = self.demotion.grant {
+            self.update_grant_use(env, grant, late_node);
+        } else if let Some(node) = late_node
+            && self.demotion.requested_node != Some(node)
+            && now >= self.demotion.request_after
+            && self.may_demote(env, node)
+        {
+            (self.demotion.requested_node, self.demotion.is_report_due) = (Some(node), true);
+            if !env.context.config.has_safeguard(Safeguard::DemotionReply) {
+                self.accept_grant(env, node);
+            }
+        }
+    }
+
+    fn update_grant_use(&mut self, env: &mut TargetEnv, grant: Grant, late_node: Option<NodeId>) {
+        let (context, now) = (&*env.context, env.context.now);
+        let Some(index) = self.members.iter().position(|member| member.record.node == grant.node) else {
+            return;
+        };
+        let member = &self.members[index];
+        let has_expired =
+            now >= grant.granted_at + MAX_GRANT_DURATION && now < member.progress_at + PROGRESS_TIMEOUT;
+        let has_recovered = || {
+            let barrier_time = member.link.and_then(|key| context.links.get_oldest_barrier_time(key));
+            self.holds_in_sync_position(context, member)
+                && barrier_time.is_none_or(|time| now < time + context.masking.get_delay(&context.config))
+                && (member.progress_at > grant.changed_at
+                    || self.queues.get_oldest_arrival(Direction::Write).is_none())
+        };
+        let is_needed = if member.is_demoted { !has_recovered() } else { late_node == Some(grant.node) };
+        let is_demoted = is_needed && !has_expired && self.may_demote(env, grant.node);
+        if is_demoted != member.is_demoted {
+            self.members[index].is_demoted = is_demoted;
+            self.demotion.grant = Some(Grant { changed_at: now, ..grant });
+            self.demotion.delays = [None; 2];
+            env.context.statistics.demotion_count += u64::from(is_demoted);
+            env.context.credits.request_schedule(Direction::Write);
+        }
+        let is_other_late = late_node.is_some_and(|node| node != grant.node);
+        let is_idle = self.demotion.grant.is_some_and(|grant| now >= grant.changed_at + IDLE_GRANT_DURATION);
+        if !is_demoted
+            && (has_expired || is_other_late || is_idle)
+            && self.holds_in_sync_position(env.context, &self.members[index])
+        {
+            self.demotion.grant = None;
+            self.readmit_members(env.context);
+            self.update_demotion(env);
+        }
+    }
+
+    /// Whether `member` holds the last acknowledged entry and the first of this epoch, which follows all earlier ones.
+    fn holds_in_sync_position(&self, context: &Context, member: &MemberState) -> bool {
+        let needed = match context.config.has_safeguard(Safeguard::InSyncReadmission) {
+            true => self.activation.first_sequence.map(|first| first.max(self.log.acknowledged)),
+            false => Some(self.log.committed.sequence),
+        };
+        needed.is_some() && member.get_complete_sequence() >= needed
+    }
+
+    /// Removes the members from the lagging set that have no grant and lack nothing.
+    fn readmit_members(&mut self, context: &Context) {
+        let granted_node = self.demotion.grant.map(|grant| grant.node);
+        for member in self.members.iter().filter(|member| Some(member.record.node) != granted_node) {
+            if let Some(index) =
+                self.demotion.lagging_nodes.iter().position(|node| *node == member.record.node)
+                && self.holds_in_sync_position(context, member)
+            {
+                assert!(
+                    !member.is_demoted,
+                    "I11: volume {} readmits a member that it does not wait for",
+                    self.record.name
+                );
+                self.demotion.lagging_nodes.remove(index);
+                self.demotion.is_report_due = true;
+            }
+        }
+    }
+
+    /// Reports the lagging set if it has changed, and sets the timer for the next late member or late read.
+    pub(super) fn finish_demotion_step(&mut self, env: &mut TargetEnv) {
+        let lag_bytes = self.log.acknowledged_bytes;
+        env.context.masking.lag_bytes += lag_bytes;
+        env.context.masking.lag_bytes -= std::mem::replace(&mut self.demotion.lag_bytes, lag_bytes);
+        if self.is_stopped()
+            || !self.record.allows_demotion
+                && self.record.lagging_nodes.is_empty()
+                && !self.demotion.has_lagging_member()
+        {
+            return self.demotion.deadline = None;
+        }
+        if self.demotion.has_lagging_member() {
+            self.readmit_members(env.context);
+        }
+        if std::mem::take(&mut self.demotion.is_report_due) {
+            self.demotion.report_counter += 1;
+            env.context.outputs.push_back(Output::LagReport(LagReport {
+                volume: self.record.id,
+                epoch: self.record.epoch,
+                membership_version: self.record.membership_version,
+                counter: self.demotion.report_counter,
+                lagging_nodes: self.demotion.lagging_nodes.clone(),
+                requested_node: self.demotion.requested_node,
+            }));
+        }
+        let deadline = self.record.allows_demotion.then(|| self.find_masking_deadline(env.context)).flatten();
+        if std::mem::replace(&mut self.demotion.deadline, deadline) != deadline {
+            env.context.masking.timers.extend(deadline.map(|deadline| Reverse((deadline, self.record.id))));
+        }
+    }
+
+    fn find_masking_deadline(&mut self, context: &Context) -> Option<Timestamp> {
+        [Direction::Read, Direction::Write]
+            .into_iter()
+            .for_each(|direction| self.track_delay(context, direction));
+        let member_deadline =
+            self.find_late_member(context).map(|(_, due_at)| due_at.max(self.demotion.request_after));
+        // What is due has been acted on, and the tick covers what could not be.
+        member_deadline
+            .into_iter()
+            .chain(self.find_repeat_deadline(context))
+            .filter(|deadline| *deadline > context.now)
+            .min()
+    }
+}

@@ -1,0 +1,259 @@
+//! A late member is masked, and every promise holds meanwhile.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use voldrain_api::{NodeState, Role};
+use voldrain_history::Operation;
+use voldrain_replication::Safeguard;
+use voldrain_sim::Machine::{Controller, Node};
+use voldrain_sim::{Settings, World, run_random_faults, run_stalls};
+
+use crate::script::*;
+
+const STALL: Duration = Duration::from_millis(300);
+
+fn run_demotion_script(
+    seed: u64,
+    safeguard: Option<Safeguard>,
+    script: impl Fn(&mut World) -> Outcome,
+) -> Outcome {
+    run_script(
+        Settings { allows_demotion: true, removed_safeguard: safeguard, ..create_settings(seed) },
+        script,
+    )
+}
+
+fn check_demotion_script(script: impl Fn(&mut World) -> Outcome + Sync) {
+    (0..8).into_par_iter().for_each(|seed| {
+        run_demotion_script(seed, None, &script).unwrap_or_else(|failure| panic!("{failure}"))
+    });
+}
+
+/// Requires `script` to pass, and to give a wrong result once `safeguard` is removed.
+fn check_demotion_counterexample(safeguard: Safeguard, script: impl Fn(&mut World) -> Outcome + Sync) {
+    check_demotion_script(&script);
+    let is_exposed = (0..20).any(|seed| {
+        run_demotion_script(seed, Some(safeguard), &script).is_err_and(|failure| failure.is_safety_violation)
+    });
+    assert!(is_exposed, "the script passes without {safeguard:?}");
+}
+
+fn list_lagging_nodes(world: &World) -> Vec<String> {
+    world.get_volume(0).unwrap().lag.map(|lag| lag.nodes).unwrap_or_default()
+}
+
+/// Leaves node 2 cut off from the target, without an acknowledged write of block 0.
+fn demote_node_2(world: &mut World) -> Outcome {
+    world.block_traffic(Node(0), Node(2));
+    write_block(world, 0)?;
+    assert_eq!(list_lagging_nodes(world), ["node-2"]);
+    Ok(())
+}
+
+fn check_stall_is_masked(set_stalled: impl Fn(&mut World, bool) + Sync) {
+    check_demotion_script(|world| {
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        // Only one read in twenty may be repeated.
+        world.set_loading(true);
+        world.run_for(seconds(8))?;
+        (0..3).for_each(|node| world.evict_caches(node));
+        let (coverage, epoch) = (world.get_coverage(), world.get_volume(0).unwrap().epoch);
+        set_stalled(world, true);
+        world.run_for(STALL)?;
+        set_stalled(world, false);
+        world.run_for(STALL)?;
+        world.check_no_error_within(Duration::from_millis(30))?;
+        world.set_loading(false);
+        world.run_for(STALL)?;
+        assert_eq!(world.get_coverage().dropped_replica_count, coverage.dropped_replica_count);
+        assert_eq!(world.get_volume(0).unwrap().epoch, epoch);
+        assert_eq!(list_lagging_nodes(world), Vec::<String>::new());
+        Ok(())
+    });
+}
+
+#[test]
+fn stall_of_the_node_of_a_follower_is_masked() {
+    check_stall_is_masked(|world, is_stalled| world.set_machine_stalled(2, is_stalled));
+}
+
+#[test]
+fn stall_of_the_disk_of_a_follower_is_masked() {
+    check_stall_is_masked(|world, is_stalled| world.set_disk_hung(2, is_stalled));
+}
+
+#[test]
+fn stall_of_the_disk_of_the_target_is_masked() {
+    check_stall_is_masked(|world, is_stalled| world.set_disk_hung(0, is_stalled));
+}
+
+#[test]
+fn writes_wait_for_a_late_member_without_a_leader() {
+    check_demotion_script(|world| {
+        world.kill_controller(0);
+        world.set_disk_hung(2, true);
+        check_stall(world, 0, Operation::Write)
+    });
+}
+
+#[test]
+fn writes_wait_for_a_second_late_member() {
+    check_demotion_script(|world| {
+        demote_node_2(world)?;
+        world.set_disk_hung(1, true);
+        world.submit_request(0, 0, Operation::Write, 0);
+        world.run_for(STALL)?;
+        assert_eq!(world.count_requests_in_flight(0), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn read_sees_a_write_that_the_demoted_member_lacks() {
+    check_demotion_counterexample(Safeguard::ReadOverlay, |world| {
+        demote_node_2(world)?;
+        read_block(world, 1)
+    });
+}
+
+#[test]
+fn demoted_member_does_not_continue_alone() {
+    for safeguard in [Safeguard::InheritedLag, Safeguard::LaggingLogChoice] {
+        check_demotion_counterexample(safeguard, |world| {
+            world.drain(&[1], false)?;
+            demote_node_2(world)?;
+            // Node 1 has restarted, so node 2 is the only trusted member.
+            (0..2).for_each(|node| world.cut_power(node));
+            world.block_traffic(Node(2), Node(1));
+            world.start_node(1);
+            world.run_for(seconds(3))?;
+            check_stall(world, 1, Operation::Read)
+        });
+    }
+}
+
+#[test]
+fn volume_names_the_lagging_survivor_and_waits_for_another_member() {
+    check_demotion_script(|world| {
+        demote_node_2(world)?;
+        (0..2).for_each(|node| world.cut_power(node));
+        check_stall(world, 1, Operation::Read)?;
+        let message = world.get_volume(0).unwrap().message.unwrap();
+        assert!(message.contains("the replica on node-2 lags"), "{message}");
+        Ok(())
+    });
+}
+
+#[test]
+fn in_sync_survivor_resumes_alone() {
+    check_demotion_script(|world| {
+        demote_node_2(world)?;
+        [0, 2].into_iter().for_each(|node| world.cut_power(node));
+        wait_for_failover(world)?;
+        read_block(world, 1)
+    });
+}
+
+#[test]
+fn new_leader_fails_over_with_two_members_although_the_target_has_not_reported() {
+    check_demotion_script(|world| {
+        demote_node_2(world)?;
+        world.kill_controller(0);
+        world.cut_power(0);
+        world.start_controller(0);
+        wait_for_failover(world)?;
+        read_block(world, 1)
+    });
+}
+
+#[test]
+fn retirement_waits_for_the_readmission_of_another_member() {
+    check_demotion_script(|world| {
+        demote_node_2(world)?;
+        world.drain(&[1], true)?;
+        world.run_for(STALL)?;
+        let replicas = world.get_volume(0).unwrap().replicas;
+        let has_delta = replicas.iter().any(|replica| replica.role == Role::Delta);
+        assert!(replicas[1].role == Role::InSync || has_delta, "{replicas:?}");
+        world.heal_network();
+        world.wait_for_node_state(&[1], NodeState::Retired)
+    });
+}
+
+#[test]
+fn no_write_is_acknowledged_before_the_grant_arrives() {
+    check_demotion_counterexample(Safeguard::DemotionReply, |world| {
+        world.block_traffic(Node(0), Controller(0));
+        world.block_traffic(Node(0), Node(2));
+        world.submit_request(0, 0, Operation::Write, 0);
+        world.run_for(STALL)
+    });
+}
+
+#[test]
+fn no_write_is_acknowledged_early_while_a_drop_is_being_committed() {
+    check_demotion_counterexample(Safeguard::DemotionGrant, |world| {
+        world.cut_off_store(0, seconds(1));
+        world.submit_drain(&[1], true);
+        world.run_for(STALL)?;
+        world.block_traffic(Node(0), Node(2));
+        world.submit_request(0, 0, Operation::Write, 0);
+        world.run_for(STALL)
+    });
+}
+
+#[test]
+fn grant_for_an_earlier_request_demotes_no_other_member() {
+    check_demotion_counterexample(Safeguard::LatestGrant, |world| {
+        world.set_paused(Controller(0), true);
+        for node in [2, 1] {
+            world.set_machine_stalled(node, true);
+            world.submit_request(0, 0, Operation::Write, 0);
+            world.run_for(STALL / 10)?;
+            world.set_machine_stalled(2, false);
+            world.run_for(STALL / 10)?;
+        }
+        world.set_paused(Controller(0), false);
+        world.run_for(STALL)?;
+        world.set_machine_stalled(1, false);
+        Ok(())
+    });
+}
+
+#[test]
+fn member_lags_until_it_has_every_acknowledged_write() {
+    check_demotion_counterexample(Safeguard::InSyncReadmission, |world| {
+        demote_node_2(world)?;
+        world.run_for(STALL)
+    });
+}
+
+#[test]
+fn member_is_promoted_only_with_every_acknowledged_write() {
+    check_demotion_counterexample(Safeguard::InSyncPromotion, |world| {
+        // The new member is too slow to be awaited, until the volume needs it.
+        (3..6).for_each(|node| world.set_disk_delay(node, STALL / 3..STALL / 2));
+        world.set_replica_count(4)?;
+        world.run_for(seconds(3))?;
+        (3..6).for_each(|node| world.block_traffic(Node(0), Node(node)));
+        demote_node_2(world)?;
+        (1..3).for_each(|node| world.kill_node(node));
+        world.run_for(2 * STALL)
+    });
+}
+
+#[test]
+fn every_promise_holds_amid_stalls_crashes_and_changes_of_leader() {
+    let run = |seed| run_stalls(Settings::from_seed(seed)).unwrap_or_else(|failure| panic!("{failure}"));
+    let early_write_count: u64 = (0..30).into_par_iter().map(|seed| run(seed).early_write_count).sum();
+    assert!(early_write_count >= 500, "only {early_write_count} writes were acknowledged early");
+}
+
+#[test]
+fn every_promise_holds_with_demotion_under_random_faults() {
+    (0..30).into_par_iter().for_each(|seed| {
+        let settings = Settings { allows_demotion: true, ..Settings::from_seed(seed) };
+        run_random_faults(settings).unwrap_or_else(|failure| panic!("{failure}"));
+    });
+}
