@@ -23,8 +23,9 @@ background walk has rewritten the block. The walk now starts at the first weak b
 ## Wrong guesses
 
 - Letting every scan restart the walk looked harmless. Two replicas with a disputed block would restart each other for ever with their votes.
-- A read cannot return the data on which it has held a ballot: a voter that has applied a later write shows no copy, which looks like no
-  objection. The read is repeated after its ballot, from the cache.
+- A read cannot return data that no voter has objected to: a voter that has applied a later write shows no copy. Such a read is repeated.
+  At first every read was, on the assumption that the cache returns the same data. That ended when long reads stopped being cached, so a confirmed
+  read now returns the data of its ballot, and a repeated one is compared with it.
 
 ## What remains
 

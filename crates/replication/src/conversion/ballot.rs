@@ -141,8 +141,12 @@ impl Ballot {
         self.request_votes(context, record, replica, voter, next_block);
     }
 
+    pub fn is_confirmed(&self) -> bool {
+        self.unconfirmed_blocks.is_empty()
+    }
+
     pub fn is_finished(&self) -> bool {
-        self.unconfirmed_blocks.is_empty() || self.scans.is_empty()
+        self.is_confirmed() || self.scans.is_empty()
     }
 
     /// Whether a block is unconfirmed, and a member that `is_needed` has not answered.

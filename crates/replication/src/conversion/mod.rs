@@ -54,17 +54,21 @@ enum WalkStep {
 }
 
 /// The outcome of the ballot for a read.
-pub(crate) struct ReadVerdict {
-    pub store_tag: u64,
-    /// `None` if an in-sync member has refused its vote, so that the read needs another ballot.
-    pub disputed_blocks: Option<Vec<u64>>,
+pub(crate) enum ReadVerdict {
+    Confirmed,
+    /// Some blocks have no equal copy, perhaps because a write has overtaken the votes.
+    Unconfirmed {
+        disputed_blocks: Vec<u64>,
+    },
+    /// An in-sync member has refused its vote, so the read needs another ballot.
+    Refused,
 }
 
 #[derive(Default)]
 pub(crate) struct Conversion {
     ballots: Vec<(Subject, Ballot)>,
-    /// The verdicts since the volume last advanced.
-    pub read_verdicts: Vec<ReadVerdict>,
+    /// The verdicts since the volume last advanced, each with the store tag of its read.
+    pub read_verdicts: Vec<(u64, ReadVerdict)>,
     /// The reads whose verdict is a retry, which the next tick announces.
     refused_reads: Vec<u64>,
     /// Where the next step of the walk starts, unless the current one continues at a lower block.
@@ -187,8 +191,7 @@ impl Conversion {
     /// Returns whether the volume must advance.
     pub fn handle_tick(&mut self, record: &VolumeRecord) -> bool {
         let has_timeouts = self.has_timeouts(record);
-        let retries =
-            self.refused_reads.drain(..).map(|store_tag| ReadVerdict { store_tag, disputed_blocks: None });
+        let retries = self.refused_reads.drain(..).map(|store_tag| (store_tag, ReadVerdict::Refused));
         self.read_verdicts.extend(retries);
         has_timeouts
     }
@@ -207,8 +210,13 @@ impl Conversion {
                     self.refused_reads.push(store_tag)
                 }
                 (Subject::Read(store_tag), ballot) => {
-                    let disputed_blocks = Some(ballot.list_rejected_blocks(false));
-                    self.read_verdicts.push(ReadVerdict { store_tag, disputed_blocks });
+                    let verdict = match ballot.is_confirmed() {
+                        true => ReadVerdict::Confirmed,
+                        false => {
+                            ReadVerdict::Unconfirmed { disputed_blocks: ballot.list_rejected_blocks(false) }
+                        }
+                    };
+                    self.read_verdicts.push((store_tag, verdict));
                 }
                 (Subject::Copy { tag, .. }, ballot)
                     if ballot.lacks_vote(record, |_| record.is_salvaging()) =>

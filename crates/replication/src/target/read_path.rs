@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::{Bytes, BytesMut};
 use voldrain_storage::{Operation, WeakBlock};
 use voldrain_types::quorum::find_common_position;
-use voldrain_types::{HostError, HostId, Timestamp};
+use voldrain_types::{BLOCK_SIZE, HostError, HostId, Timestamp};
 
 use super::host_io::{BLOCK_BYTES, RequestTimes, get_covering_blocks};
 use super::log::Log;
@@ -18,6 +18,7 @@ use super::restore::fetch_missing_blocks;
 use super::{Target, TargetEnv};
 use crate::Safeguard;
 use crate::catch_up::CatchUp;
+use crate::conversion::ReadVerdict;
 use crate::flow::{Direction, Turn, TurnOutcome};
 
 /// A disk that still cannot return a block after this many repairs for one read has failed.
@@ -27,8 +28,8 @@ pub(super) enum ReadState {
     /// Waiting for the target to serve, or for credit.
     Held,
     Reading,
-    /// Waiting for the other members' votes on its blocks with weak checksums.
-    Voting,
+    /// Waiting for the other members' votes on the blocks with weak checksums in this data.
+    Voting(Bytes),
     /// Waiting for the repairs of its blocks.
     Repairing,
     /// Waiting for room in the queue of repairs.
@@ -59,8 +60,9 @@ pub(super) struct Read {
     repaired_block: Option<(u64, u8)>,
     /// A block that a repair has found on no member.
     lost_block: Option<u64>,
-    /// The result of a ballot, for the attempt that follows it. That attempt sees a write that has overtaken the votes.
-    disputed_blocks: Option<Vec<u64>>,
+    /// The data and the disputed blocks of a ballot that has not confirmed it, for the attempt that follows. That attempt
+    /// sees a write that has overtaken the votes.
+    unconfirmed: Option<(Bytes, Vec<u64>)>,
 }
 
 impl Read {
@@ -116,7 +118,7 @@ impl Read {
             ReadState::Held => true,
             ReadState::Repairing => !catch_up.repairs.is_repairing(&get_covering_blocks(&self.bytes)),
             ReadState::AwaitingRepairCapacity => catch_up.repairs.has_capacity(),
-            ReadState::Reading | ReadState::Voting | ReadState::Finished(_) => false,
+            ReadState::Reading | ReadState::Voting(_) | ReadState::Finished(_) => false,
         }
     }
 
@@ -196,7 +198,7 @@ impl ReadPath {
             repeat: Repeat::Possible,
             repaired_block: None,
             lost_block: None,
-            disputed_blocks: None,
+            unconfirmed: None,
         });
     }
 
@@ -229,9 +231,19 @@ impl Target {
         if !matches!(read.state, ReadState::Reading) {
             return Ok(());
         }
-        let result = match (result, read.disputed_blocks.take()) {
-            (Ok(data), None) if !weak_blocks.is_empty() => {
-                let blocks = (read.bytes.start / BLOCK_BYTES, data);
+        let first_block = read.bytes.start / BLOCK_BYTES;
+        let is_same_data = |data: &Bytes, voted: &Bytes| {
+            let mut offsets =
+                weak_blocks.iter().map(|weak| ((weak.block - first_block) * BLOCK_BYTES) as usize);
+            offsets.all(|offset| data[offset..][..BLOCK_SIZE] == voted[offset..][..BLOCK_SIZE])
+        };
+        let result = match (result, read.unconfirmed.take()) {
+            (Ok(data), Some((voted, mut blocks))) if is_same_data(&data, &voted) => {
+                blocks.retain(|block| weak_blocks.iter().any(|weak| weak.block == *block));
+                if blocks.is_empty() { Ok(data) } else { Err(blocks) }
+            }
+            (Ok(data), _) if !weak_blocks.is_empty() => {
+                let blocks = (first_block, data.clone());
                 env.conversion.check_read(
                     env.context,
                     (&self.record, env.replica),
@@ -239,16 +251,29 @@ impl Target {
                     blocks,
                     &weak_blocks,
                 );
-                read.state = ReadState::Voting;
+                read.state = ReadState::Voting(data);
                 return Ok(());
-            }
-            (Ok(data), Some(mut blocks)) => {
-                blocks.retain(|block| weak_blocks.iter().any(|weak| weak.block == *block));
-                if blocks.is_empty() { Ok(data) } else { Err(blocks) }
             }
             (result, _) => result,
         };
         self.finish_read_attempt(env, index, result)
+    }
+
+    fn apply_verdict(&mut self, env: &mut TargetEnv, store_tag: u64, verdict: ReadVerdict) {
+        let queue = &mut self.queues.reads.queue;
+        let Ok(index) = queue.binary_search_by_key(&store_tag, |read| read.store_tag) else { return };
+        let ReadState::Voting(data) = std::mem::replace(&mut queue[index].state, ReadState::Held) else {
+            unreachable!("the read {store_tag} waits for its ballot")
+        };
+        match verdict {
+            ReadVerdict::Confirmed => {
+                self.finish_read_attempt(env, index, Ok(data)).expect("only corrupt blocks fail a replica")
+            }
+            ReadVerdict::Unconfirmed { disputed_blocks } => {
+                queue[index].unconfirmed = Some((data, disputed_blocks))
+            }
+            ReadVerdict::Refused => {}
+        }
     }
 
     /// Gives `self.queues.reads.queue[index]` its data, or requests the repair of the blocks in `result`.
@@ -322,13 +347,8 @@ impl Target {
     /// Requests barriers, starts reads, and answers those that are confirmed.
     pub(super) fn advance_reads(&mut self, env: &mut TargetEnv) {
         env.catch_up.repairs.lost_blocks.iter().for_each(|block| self.queues.reads.note_lost_block(*block));
-        for verdict in env.conversion.read_verdicts.drain(..) {
-            if let Ok(index) =
-                self.queues.reads.queue.binary_search_by_key(&verdict.store_tag, |read| read.store_tag)
-            {
-                let read = &mut self.queues.reads.queue[index];
-                (read.state, read.disputed_blocks) = (ReadState::Held, verdict.disputed_blocks);
-            }
+        while let Some((store_tag, verdict)) = env.conversion.read_verdicts.pop() {
+            self.apply_verdict(env, store_tag, verdict);
         }
         self.repeat_late_reads(env);
         let Some(needed_barrier) =
