@@ -13,7 +13,7 @@ use voldrain_api::LongWait;
 
 use super::layout::Group;
 use super::phase::{AWAY_PHASE, Phase, PhaseData};
-use crate::monitor::{MachineRecord, StallKind};
+use crate::monitor::{MachineRecord, StallKind, compute_overlap};
 use crate::testbed::FleetRecord;
 
 const LISTED_PAUSE_COUNT: usize = 20;
@@ -153,6 +153,10 @@ fn describe_pause(
     }
 }
 
+fn get_unix_period(pause_us: u32, end_unix_us: u64) -> Range<Duration> {
+    Duration::from_micros(end_unix_us - u64::from(pause_us))..Duration::from_micros(end_unix_us)
+}
+
 /// Returns the longest pauses, and the longest that no machine caused if the search finds one.
 pub fn list_longest_pauses(phases: &[PhaseData], evidence: &Evidence) -> (Vec<LongPause>, Option<LongPause>) {
     let mut pauses = Vec::new();
@@ -161,15 +165,16 @@ pub fn list_longest_pauses(phases: &[PhaseData], evidence: &Evidence) -> (Vec<Lo
         pauses.extend(
             volumes.map(|(index, volume)| (volume.pause_us, volume.pause_end_unix_us, index, *phase)),
         );
-        pauses.sort_by_key(|(pause_us, ..)| Reverse(*pause_us));
-        // A pause counts in every phase that it overlaps, and is listed under the first.
+        // A pause counts in every phase that it overlaps, and is listed under the one with most of it.
+        pauses.sort_by_key(|&(pause_us, end_us, _, phase)| {
+            Reverse((pause_us, compute_overlap(&get_unix_period(pause_us, end_us), &phase.get_unix_period())))
+        });
         let mut listed_pauses = HashSet::new();
         pauses.retain(|(_, end_us, index, _)| listed_pauses.insert((*end_us / 1000, *index)));
         pauses.truncate(SEARCHED_PAUSE_COUNT);
     }
     let mut pauses = pauses.into_iter().map(|(pause_us, end_us, index, phase)| {
-        let unix_period = Duration::from_micros(end_us - u64::from(pause_us))..Duration::from_micros(end_us);
-        describe_pause(phase, index, unix_period, evidence)
+        describe_pause(phase, index, get_unix_period(pause_us, end_us), evidence)
     });
     let longest = Vec::from_iter(pauses.by_ref().take(LISTED_PAUSE_COUNT));
     let unexplained = longest.iter().cloned().chain(pauses).find(|pause| pause.culprit != Culprit::Machine);

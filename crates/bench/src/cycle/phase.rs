@@ -27,11 +27,16 @@ pub struct WaveImpact {
 }
 
 impl WaveImpact {
-    /// Moves the volumes whose full replicas outside `wave` are all on `victims` to `Group::Dependent`.
-    pub fn mark_dependent_volumes(&mut self, wave: &[String], victims: &[String]) {
+    /// Moves the volumes whose full replicas outside `wave` are all on `victims` to `Group::Dependent`, and bystanders with
+    /// a delta replica there to `Group::Replica`.
+    pub fn regroup_for_victims(&mut self, wave: &[String], victims: &[String]) {
         for (volume, group) in self.volumes.iter().zip(&mut self.groups) {
             if is_dependent(volume, wave, victims) {
                 *group = Group::Dependent;
+            } else if *group == Group::Bystander
+                && volume.replicas.iter().any(|replica| victims.contains(&replica.node))
+            {
+                *group = Group::Replica;
             }
         }
     }

@@ -71,7 +71,7 @@ impl Run<'_> {
     /// volume that depends on them.
     pub async fn prepare_second_crash(&mut self, wave: &[String], victims: &[String]) -> Result<()> {
         let mut impact = (*self.impact).clone();
-        impact.mark_dependent_volumes(wave, victims);
+        impact.regroup_for_victims(wave, victims);
         let indexes = (0..impact.groups.len()).filter(|index| impact.groups[*index] == Group::Dependent);
         let get_rate = |index: &usize| self.workloads[*index].get_iops();
         let busiest_index = indexes.max_by(|a, b| get_rate(a).total_cmp(&get_rate(b)));

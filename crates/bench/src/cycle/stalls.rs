@@ -147,7 +147,7 @@ impl Run<'_> {
         for _ in 0..stall_count {
             // A stall may have moved targets.
             let mut impact = self.build_impact(&self.list_volumes().await?, victims);
-            impact.mark_dependent_volumes(wave, victims);
+            impact.regroup_for_victims(wave, victims);
             self.set_impact(impact.into()).await?;
             sleep(stall_gap).await;
             self.push_phase(Some(STALL_PHASE), true, plan.clone()).await?;

@@ -8,6 +8,7 @@ mod stall;
 mod usage;
 
 use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
@@ -21,6 +22,10 @@ use crate::load::LatencyHistogram;
 
 pub fn get_unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub fn compute_overlap(first: &Range<Duration>, second: &Range<Duration>) -> Duration {
+    first.end.min(second.end).saturating_sub(first.start.max(second.start))
 }
 
 /// What a monitor has observed.

@@ -11,7 +11,7 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use voldrain_types::BLOCK_SIZE;
 
-use super::{MachineRecord, Recorder, get_unix_time};
+use super::{MachineRecord, Recorder, compute_overlap, get_unix_time};
 
 const CPU_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const DISK_PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,8 +50,7 @@ pub struct Stall {
 impl Stall {
     /// Returns the length of its part that lies in `unix_period`.
     pub fn get_overlap(&self, unix_period: &Range<Duration>) -> Duration {
-        let start = self.end_unix_time.saturating_sub(self.duration).max(unix_period.start);
-        self.end_unix_time.min(unix_period.end).saturating_sub(start)
+        compute_overlap(&(self.end_unix_time.saturating_sub(self.duration)..self.end_unix_time), unix_period)
     }
 
     fn get_bucket(&self) -> (StallKind, u128) {

@@ -9,7 +9,7 @@ use procfs::process::{Process, Stat, StatFlags};
 use procfs::{CurrentSI, KernelStats, ProcResult};
 use serde::{Deserialize, Serialize};
 
-use super::{MachineRecord, Recorder, get_unix_time};
+use super::{MachineRecord, Recorder, compute_overlap, get_unix_time};
 use crate::machine_usage::list_disks;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -77,9 +77,7 @@ impl MachineRecord {
     /// Returns `None` if no sample overlaps one of `unix_periods`.
     pub fn compute_mean_usage(&self, unix_periods: &[Range<Duration>]) -> Option<Usage> {
         let weighted = self.samples.iter().map(|UsageSample { unix_period, usage }| {
-            let get_overlap = |period: &Range<Duration>| {
-                period.end.min(unix_period.end).saturating_sub(period.start.max(unix_period.start))
-            };
+            let get_overlap = |period| compute_overlap(period, unix_period);
             (usage, unix_periods.iter().map(get_overlap).sum::<Duration>().as_secs_f32())
         });
         Usage::compute_mean(weighted.filter(|(_, weight)| *weight > 0.0))
