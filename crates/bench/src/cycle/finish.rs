@@ -12,7 +12,7 @@ use super::long_pauses::Evidence;
 use super::machine_report::MachineReport;
 use super::node_timing::{Step, StepTiming};
 use super::phase::{Phase, ROLLOUT_PHASE};
-use super::report::{ControllerQuantiles, Report, Settings, Setup};
+use super::report::{ControllerQuantiles, Measurement, Report, Settings, Setup};
 use super::run::Run;
 use super::slow_volumes::add_waits;
 use super::stalls::summarize_stalls;
@@ -23,6 +23,20 @@ use crate::testbed::{Injection, Monitors, log_progress};
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(20);
 /// The read-back of an interrupted run ends this long after its start, or after the signal.
 const INTERRUPTED_READ_BACK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The waves of a rollout have no phases of their own, so the time of a pause or a request tells its wave.
+fn number_rollout_waves(measurement: &mut Measurement, timings: &[StepTiming]) {
+    let pauses = measurement.longest_pauses.iter_mut().chain(&mut measurement.longest_product_pause);
+    let requests =
+        measurement.slowest_volumes.iter_mut().map(|volume| (volume.end_unix_time, &mut volume.wave));
+    for (end_unix_time, wave) in pauses.map(|pause| (pause.unix_period.end, &mut pause.wave)).chain(requests)
+    {
+        let timing = timings
+            .iter()
+            .rfind(|timing| timing.step == Step::DrainAndRetire && timing.start_unix_time < end_unix_time);
+        *wave = timing.map_or(*wave, |timing| timing.wave_index + 1);
+    }
+}
 
 impl Run<'_> {
     async fn read_final_state(&mut self) -> Result<()> {
@@ -133,14 +147,7 @@ impl Run<'_> {
         };
         for measurement in [&mut report.measurements.run].into_iter().chain(&mut report.measurements.control)
         {
-            // The waves of a rollout have no phases of their own.
-            for pause in measurement.longest_pauses.iter_mut().chain(&mut measurement.longest_product_pause) {
-                let is_earlier = |timing: &&StepTiming| {
-                    timing.step == Step::DrainAndRetire && timing.start_unix_time < pause.unix_period.end
-                };
-                pause.wave =
-                    self.timings.iter().rfind(is_earlier).map_or(pause.wave, |timing| timing.wave_index + 1);
-            }
+            number_rollout_waves(measurement, &self.timings);
             if timeout(CONTROLLER_TIMEOUT, add_waits(&testbed.client, measurement)).await.is_err() {
                 log_progress(format_args!("cannot list the long waits within {CONTROLLER_TIMEOUT:?}"));
             }

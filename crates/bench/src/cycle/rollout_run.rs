@@ -18,7 +18,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use voldrain_api::{Condition, ReportQuery, RolloutNodePhase, RolloutRequest, RolloutSettings, Volume};
+use voldrain_api::{
+    Client, Condition, ReportQuery, RolloutNodePhase, RolloutRequest, RolloutSettings, Volume,
+};
 
 use super::args::CycleArgs;
 use super::node_timing::{NodeTiming, Step, StepTiming};
@@ -26,7 +28,7 @@ use super::phase::{NODE_FAILURE_PHASE, ROLLOUT_PHASE};
 use super::run::Run;
 use super::victims::count_dependent_volumes;
 use crate::monitor::get_unix_time;
-use crate::testbed::{Outage, Testbed, log_progress, retry_transient_errors};
+use crate::testbed::{Outage, Testbed, log_progress};
 
 const COMMAND: &str = r#""$VOLDRAIN_BENCH" bench restart-node --socket "$VOLDRAIN_BENCH_SOCKET" {node}"#;
 const SUCCESS_REPLY: &str = "restarted";
@@ -102,10 +104,11 @@ struct Restarter<'a> {
 
 impl Restarter<'_> {
     async fn restart_node(&self, node: String) -> Result<()> {
-        let (testbed, client, options) = (self.testbed, &self.testbed.client, &self.args.restart);
-        let get_state =
-            || async { Ok((client.get_rollout(&self.label).await?, client.get_cluster().await?.leader)) };
-        let (rollout, leader) = retry_transient_errors(testbed.step_timeout, get_state).await?;
+        let (testbed, options) = (self.testbed, &self.args.restart);
+        let get_state = async |client: &Client| {
+            Ok((client.get_rollout(&self.label).await?, client.get_cluster().await?.leader))
+        };
+        let (rollout, leader) = testbed.call_leader(get_state).await?;
         let wave = rollout.nodes.into_iter().filter(|other| other.wave == Some(rollout.wave));
         let wave = Vec::from_iter(wave.map(|other| other.name));
         self.wave_count.update(|count| count.max(rollout.wave));

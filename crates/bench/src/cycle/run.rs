@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rand::rngs::StdRng;
 use tokio::time::sleep;
-use voldrain_api::{Condition, Volume, VolumeQuery};
+use voldrain_api::{Client, Condition, Volume, VolumeQuery};
 use voldrain_types::control::HEARTBEAT_INTERVAL;
 
 use super::args::{CycleArgs, Scenario};
@@ -88,12 +88,15 @@ impl<'a> Run<'a> {
     }
 
     pub async fn list_volumes(&self) -> Result<Vec<Volume>> {
-        Ok(self.testbed.client.list_volumes(&self.query).await?)
+        self.testbed.call_leader(async |client| Ok(client.list_volumes(&self.query).await?)).await
     }
 
     pub async fn sample_counts(&mut self) -> Result<Counts> {
-        self.fault_log.read_new_events(&self.testbed.client).await?;
-        let counts = self.sampler.sample_counts(&self.testbed.client).await?;
+        let sample = async |client: &Client| {
+            self.fault_log.read_new_events(client).await?;
+            self.sampler.sample_counts(client).await
+        };
+        let counts = self.testbed.call_leader(sample).await?;
         let is_current =
             |timing: &&mut StepTiming| timing.step == Step::CatchUp && timing.wave_index == self.waves.len();
         for timing in
@@ -197,7 +200,7 @@ impl<'a> Run<'a> {
         self.end_phase().await?;
         self.testbed.wait_until(Condition::MovesFinished).await?;
         // The wave's own replicas are in sync. Others may have been dropped as slow, on any node.
-        let health = self.testbed.client.wait_until(&Condition::VolumesHealthy, HEALTH_TIMEOUT).await?;
+        let health = self.testbed.check_condition(&Condition::VolumesHealthy, HEALTH_TIMEOUT).await?;
         if !health.satisfied {
             log_progress(format_args!("{} volumes are still degraded", health.remaining_count));
         }

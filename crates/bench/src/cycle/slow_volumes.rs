@@ -63,6 +63,8 @@ pub struct SlowVolume {
     pub wait: Option<LongWait>,
     #[serde(skip)]
     unix_period: Range<Duration>,
+    #[serde(skip)]
+    pub end_unix_time: Duration,
 }
 
 impl std::fmt::Display for SlowVolume {
@@ -92,14 +94,16 @@ pub fn list_slowest_volumes(phases: &[PhaseData], fault_events: &[Event]) -> Vec
     let mut requests = Vec::new();
     for (phase, result) in phases {
         requests.extend(
-            result.volumes.iter().enumerate().map(|(index, volume)| (volume.slowest_request, index, *phase)),
+            result.volumes.iter().enumerate().map(|(index, volume)| {
+                (volume.slowest_request, index, *phase, volume.slowest_request_end_ms)
+            }),
         );
         requests.sort_unstable_by_key(|(request, ..)| Reverse(request.get_latency_us()));
         let mut seen_indexes = HashSet::new();
-        requests.retain(|(request, index, _)| request.get_latency_us() > 0 && seen_indexes.insert(*index));
+        requests.retain(|(request, index, ..)| request.get_latency_us() > 0 && seen_indexes.insert(*index));
         requests.truncate(SLOW_VOLUME_COUNT);
     }
-    let describe_request = |(request, index, phase): (SlowRequest, usize, &Phase)| {
+    let describe_request = |(request, index, phase, end_ms): (SlowRequest, usize, &Phase, u32)| {
         let volume = &phase.impact.volumes[index];
         // The request completed in the phase, and may have begun before it.
         let latency = Duration::from_micros(request.get_latency_us().into());
@@ -125,6 +129,7 @@ pub fn list_slowest_volumes(phases: &[PhaseData], fault_events: &[Event]) -> Vec
             cause: Cause::classify(request, failure),
             wait: None,
             unix_period: period,
+            end_unix_time: phase.start_unix_time + Duration::from_millis(end_ms.into()),
         }
     };
     requests.into_iter().map(describe_request).collect()

@@ -54,7 +54,7 @@ impl Run<'_> {
         self.start_step(Step::Retire, nodes);
         let request =
             DrainRequest { nodes: nodes.to_vec(), label: label.to_owned(), retire: true, reason: None };
-        self.testbed.client.drain(&request).await?;
+        self.testbed.call_leader(async |client| Ok(client.drain(&request).await?)).await?;
         self.finish_step().await
     }
 
@@ -138,7 +138,8 @@ impl Run<'_> {
             report.return_unix_time = Some(get_unix_time());
         }
         self.start_step(Step::CatchUp, if is_second_crash { nodes } else { &absent_nodes });
-        testbed.client.uncordon(&LabelRequest { nodes: nodes.to_vec(), label, reason: None }).await?;
+        let request = LabelRequest { nodes: nodes.to_vec(), label, reason: None };
+        testbed.call_leader(async |client| Ok(client.uncordon(&request).await?)).await?;
         self.finish_step().await?;
         report.catch_up_s = start_time.elapsed().as_secs_f64();
         if let Some(active_outage) = lasting_outage {
@@ -157,21 +158,16 @@ impl Run<'_> {
         label: &str,
         trapped_volume_count: usize,
     ) -> Result<DrainReport> {
-        let (testbed, client) = (self.testbed, &self.testbed.client);
+        let testbed = self.testbed;
         let other_label = testbed.get_name("firmware");
         let initial_counts = self.sample_counts().await?;
         self.begin_phase("move").await?;
         let start_time = Instant::now();
         self.start_step(Step::Drain, nodes);
         for label in [label, &other_label] {
-            client
-                .drain(&DrainRequest {
-                    nodes: nodes.to_vec(),
-                    label: label.to_owned(),
-                    retire: false,
-                    reason: None,
-                })
-                .await?;
+            let request =
+                DrainRequest { nodes: nodes.to_vec(), label: label.to_owned(), retire: false, reason: None };
+            testbed.call_leader(async |client| Ok(client.drain(&request).await?)).await?;
         }
         let mut leader_recovery_s = None;
         if self.args.scenario == Scenario::KillLeader {
@@ -183,9 +179,8 @@ impl Run<'_> {
         self.finish_step().await?;
         let duration_s = start_time.elapsed().as_secs_f64();
         let counts = self.sample_settled_counts().await?.get_increase_since(initial_counts);
-        let remaining = client
-            .uncordon(&LabelRequest { nodes: nodes.to_vec(), label: other_label, reason: None })
-            .await?;
+        let request = LabelRequest { nodes: nodes.to_vec(), label: other_label, reason: None };
+        let remaining = testbed.call_leader(async |client| Ok(client.uncordon(&request).await?)).await?;
         for name in nodes {
             let node = remaining.iter().find(|node| node.name == *name).context("uncordon omitted a node")?;
             if !matches!(node.state, NodeState::Drained | NodeState::Retired) || node.target_count > 0 {

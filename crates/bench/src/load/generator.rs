@@ -222,11 +222,12 @@ impl State {
         else {
             return;
         };
-        let slowest_request = &mut phase.volumes[index].slowest_request;
+        let VolumePhaseResult { slowest_request, slowest_request_end_ms, .. } = &mut phase.volumes[index];
         if latency_us > slowest_request.get_latency_us() {
             let [queued_us, scheduling_us, service_us] =
                 [admitted - due, sent - admitted, now - sent].map(convert_to_microseconds);
             *slowest_request = SlowRequest { scheduling_us, queued_us, service_us };
+            *slowest_request_end_ms = (now - *start).as_millis() as u32;
         }
         let latencies = if is_read { &mut phase.read_latencies } else { &mut phase.write_latencies };
         latencies[group].record_many(latency_us.into(), 1);

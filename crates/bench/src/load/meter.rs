@@ -184,6 +184,8 @@ impl SlowRequest {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct VolumePhaseResult {
     pub slowest_request: SlowRequest,
+    /// From the start of the phase.
+    pub slowest_request_end_ms: u32,
     /// The longest pause of reads or writes. 0 if the volume had no request.
     pub pause_us: u32,
     pub pause_end_unix_us: u64,

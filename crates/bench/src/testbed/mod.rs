@@ -107,10 +107,7 @@ pub fn log_progress(message: impl std::fmt::Display) {
 }
 
 /// Repeats `call` for up to `timeout` while no leader answers.
-pub async fn retry_transient_errors<T, F: Future<Output = Result<T>>>(
-    timeout: Duration,
-    call: impl Fn() -> F,
-) -> Result<T> {
+async fn retry_transient_errors<T>(timeout: Duration, mut call: impl AsyncFnMut() -> Result<T>) -> Result<T> {
     let deadline = Instant::now() + timeout;
     loop {
         match call().await {
@@ -277,7 +274,7 @@ impl Testbed {
         // A fleet with remote workers may have been started a moment ago.
         let start_timeout =
             if worker_options.listen.is_some() { FLEET_START_TIMEOUT } else { Duration::ZERO };
-        retry_transient_errors(start_timeout, || async { Ok(client.get_cluster().await?) }).await?;
+        retry_transient_errors(start_timeout, async || Ok(client.get_cluster().await?)).await?;
         let workers = WorkerLink::accept_remote(worker_options).await?;
         wait_for_worker_nodes(&client, &workers).await?;
         let mut machine = Machine::inspect(local.as_ref().map(LocalCluster::get_directory))?;
@@ -342,12 +339,14 @@ impl Testbed {
         Ok(nodes)
     }
 
+    /// Repeats `call` for up to `step_timeout` while no leader answers, as in an election or an overload.
+    pub async fn call_leader<T>(&self, mut call: impl AsyncFnMut(&Client) -> Result<T>) -> Result<T> {
+        retry_transient_errors(self.step_timeout, async || call(&self.client).await).await
+    }
+
     /// Waits up to `timeout` for `condition`, and longer while no leader answers.
     pub async fn check_condition(&self, condition: &Condition, timeout: Duration) -> Result<WaitResult> {
-        retry_transient_errors(self.step_timeout, || async {
-            Ok(self.client.wait_until(condition, timeout).await?)
-        })
-        .await
+        self.call_leader(async |client| Ok(client.wait_until(condition, timeout).await?)).await
     }
 
     pub async fn wait_until(&self, condition: Condition) -> Result<()> {

@@ -15,7 +15,7 @@ use voldrain_api::Node;
 use voldrain_cluster::{DaemonKind, LocalCluster};
 
 use super::machines::set_power;
-use super::{Testbed, log_progress, retry_transient_errors};
+use super::{Testbed, log_progress};
 use crate::load::Request;
 use crate::print_message;
 
@@ -159,7 +159,7 @@ impl Testbed {
     }
 
     async fn get_node(&self, name: &str) -> Result<Node> {
-        retry_transient_errors(self.step_timeout, || async { Ok(self.client.get_node(name).await?) }).await
+        self.call_leader(async |client| Ok(client.get_node(name).await?)).await
     }
 
     async fn wait_for_nodes(

@@ -9,7 +9,7 @@ use voldrain_api::{
     ApplyRequest, ClientError, Condition, ErrorKind, HostSecret, HostSecretRequest, Node, Size, VolumeSpec,
 };
 
-use super::{REQUEST_CONCURRENCY, Testbed, log_progress, retry_transient_errors};
+use super::{REQUEST_CONCURRENCY, Testbed, log_progress};
 
 /// Bounds the repetitions of one request that the controller refuses because of a node.
 const MAX_REFUSAL_COUNT: usize = 30;
@@ -68,8 +68,7 @@ impl Testbed {
         // The listing of a node does not show that it has missed a heartbeat. Only the refusal names it.
         let mut refusals: Vec<String> = Vec::new();
         loop {
-            let mut nodes: Vec<Node> =
-                retry_transient_errors(self.step_timeout, || self.list_usable_nodes()).await?;
+            let mut nodes: Vec<Node> = self.call_leader(async |_| self.list_usable_nodes().await).await?;
             nodes.retain(|node| {
                 !refusals.iter().flat_map(|message| message.split(' ')).any(|word| word == node.name)
             });
