@@ -120,7 +120,9 @@ impl Blocks {
         };
         update(entry.get_mut());
         let Some(value) = entry.get_mut().prune_versions() else { return };
-        entry.remove();
+        if entry.remove().has_initial_version() {
+            return;
+        }
         let chunk = self.settled_values.entry((volume, block / CHUNK_BLOCKS));
         if value != ZEROS || matches!(chunk, Entry::Occupied(_)) {
             chunk.or_default()[(block % CHUNK_BLOCKS) as usize] = value;

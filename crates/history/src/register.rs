@@ -99,6 +99,11 @@ impl Register {
         Self { versions: smallvec![version], read_starts: SmallVec::new() }
     }
 
+    /// Whether its only version is the settled value with which it was created.
+    pub fn has_initial_version(&self) -> bool {
+        matches!(&self.versions[..], [version] if version.write_start == 0)
+    }
+
     pub fn begin_read(&mut self, now: Tick) {
         self.read_starts.push(now);
     }

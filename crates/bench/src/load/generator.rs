@@ -33,6 +33,9 @@ use crate::monitor::get_unix_time;
 /// Bounds the interval of a workload whose rate is nearly zero.
 const MAX_ARRIVAL_INTERVAL_S: f64 = 1e6;
 
+/// At high rates one expiry issues several requests, which saves most wake-ups. The delay counts in each latency.
+const MIN_TIMER_INTERVAL: Duration = Duration::from_micros(100);
+
 /// A volume's application, or its probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum SourceKind {
@@ -60,7 +63,8 @@ struct RequestTimes {
 
 struct VolumeState {
     plan: VolumePlan,
-    handle: Volume,
+    /// A clone of a `Volume` would update four atomic counters for each request.
+    handle: Rc<Volume>,
     working_set: WorkingSet,
     phase_plan: VolumePhasePlan,
     cursor: u64,
@@ -80,6 +84,8 @@ struct PhaseStart {
 struct State {
     volumes: Vec<VolumeState>,
     schedule: BinaryHeap<Reverse<(Instant, usize, SourceKind)>>,
+    /// When the timer expires, if it is armed.
+    timer_deadline: Option<Instant>,
     random: SmallRng,
     checker: Checker,
     history: Option<HistoryWriter<File>>,
@@ -264,7 +270,7 @@ impl Generator {
             let size_blocks = handle.get_info().size_bytes / BLOCK_SIZE as u64;
             VolumeState {
                 plan,
-                handle,
+                handle: Rc::new(handle),
                 working_set: WorkingSet::new_contiguous(size_blocks),
                 phase_plan: VolumePhasePlan::default(),
                 cursor: random.random_range(0..size_blocks),
@@ -277,6 +283,7 @@ impl Generator {
         let state = State {
             volumes: volumes.into_iter().map(create_state).collect(),
             schedule: BinaryHeap::new(),
+            timer_deadline: None,
             random,
             checker: Checker::default(),
             history: history_file.map(HistoryWriter::new).transpose()?,
@@ -390,7 +397,7 @@ impl Generator {
             }
             self.fill_closed_loop(state, index, now);
         }
-        self.arm_timer(state);
+        self.arm_timer(state, now);
         Ok(())
     }
 
@@ -411,10 +418,16 @@ impl Generator {
         })
     }
 
-    fn arm_timer(&self, state: &State) {
-        let Some(Reverse((due, ..))) = state.schedule.peek() else { return };
+    /// Makes the timer expire when the next request is due, but not before `earliest_time`.
+    fn arm_timer(&self, state: &mut State, earliest_time: Instant) {
+        let Some(&Reverse((due, ..))) = state.schedule.peek() else { return };
+        let deadline = due.max(earliest_time);
+        if state.timer_deadline.is_some_and(|armed_deadline| armed_deadline <= deadline) {
+            return;
+        }
+        state.timer_deadline = Some(deadline);
         // A zero delay would disarm the timer.
-        let delay = due.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+        let delay = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
         let it_value = delay.try_into().expect("MAX_ARRIVAL_INTERVAL_S fits a timespec");
         let setting = Itimerspec { it_interval: Timespec::default(), it_value };
         time::timerfd_settime(self.timer.get_ref(), TimerfdTimerFlags::empty(), &setting)
@@ -433,7 +446,8 @@ impl Generator {
                 state.record_scheduling_delay(due, now);
             }
         }
-        self.arm_timer(state);
+        state.timer_deadline = None;
+        self.arm_timer(state, now + MIN_TIMER_INTERVAL);
     }
 
     /// Issues or drops a source's overdue requests, up to its limit, and returns whether there was one. A source
@@ -506,7 +520,7 @@ impl Generator {
             source.in_flight_count -= 1;
             generator.fill_closed_loop(state, index, now);
             if generator.issue_due_requests(state, index, kind, now) {
-                generator.arm_timer(state);
+                generator.arm_timer(state, now);
             }
         });
     }
