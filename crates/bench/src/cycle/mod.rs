@@ -143,7 +143,8 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
     let working_sets = args.working_set.divide_working_set(args.volume_size, &workloads)?;
 
     // Background repair would undo a layout that the benchmark has chosen.
-    if layout != Layout::Automatic || args.scenario == Scenario::Copy {
+    let is_placed_automatically = layout == Layout::Automatic && args.scenario != Scenario::Copy;
+    if !is_placed_automatically {
         testbed.set_background_paused(true).await?;
     }
     let mut fault_log = FaultLog::start(&testbed.client).await?;
@@ -158,6 +159,9 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
         testbed.create_volumes("fleet", args.volume_size.as_u64(), placements),
     )
     .await?;
+    if is_placed_automatically {
+        testbed.wait_for_placement_repair().await?;
+    }
     let creation_period = start_time..Instant::now();
     let create_s = start_time.elapsed().as_secs_f64();
     let start_time = Instant::now();

@@ -1,6 +1,7 @@
 //! Creates a run's volumes, also on a fleet in which some nodes take no replicas.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,10 +10,11 @@ use voldrain_api::{
     ApplyRequest, ClientError, Condition, ErrorKind, HostSecret, HostSecretRequest, Node, Size, VolumeSpec,
 };
 
-use super::{REQUEST_CONCURRENCY, Testbed, log_progress};
+use super::{REQUEST_CONCURRENCY, RETRY_INTERVAL, Testbed, log_progress};
 
 /// Bounds the repetitions of one request that the controller refuses because of a node.
 const MAX_REFUSAL_COUNT: usize = 30;
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Replaces each of `nodes` that is not in `domains` with the next of `candidates` that is in another failure domain
 /// than the rest, or else with the next one. `domains` maps the usable nodes. Returns the number of replacements.
@@ -62,6 +64,24 @@ impl Testbed {
         self.set_host_secrets(volumes.into_iter().flat_map(|spec| spec.hosts).collect()).await?;
         self.wait_until(Condition::VolumesReady { volumes: names.clone() }).await?;
         Ok(names)
+    }
+
+    /// Waits up to `REPAIR_TIMEOUT` until no volume has two replicas in one failure domain or upgrade group.
+    pub async fn wait_for_placement_repair(&self) -> Result<()> {
+        let deadline = Instant::now() + REPAIR_TIMEOUT;
+        loop {
+            let state = self.call_leader(async |client| Ok(client.get_background().await?)).await?;
+            let count = state.shared_domain_volume_count + state.shared_group_volume_count;
+            if count + state.replica_move_count == 0 {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                log_progress(format_args!(
+                    "{count} volumes still have two replicas in one failure domain or upgrade group"
+                ));
+                return Ok(());
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
     }
 
     async fn apply_on_usable_nodes(&self, specs: &[VolumeSpec]) -> Result<()> {
