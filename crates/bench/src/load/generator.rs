@@ -24,6 +24,7 @@ use voldrain_history::{
 use voldrain_types::BLOCK_SIZE;
 
 use super::meter::{OUTAGE_PAUSE, PauseMeter, SlowRequest, VolumePhaseResult, convert_to_microseconds};
+use super::moderation::set_thread_rate;
 use super::protocol::{MAX_KEPT_ERRORS, PROBE_INTERVAL, VolumePlan, WorkerResult};
 use super::workload::Access;
 use super::{Pacing, PhasePlan, PhaseResult, Progress, VolumePhasePlan, WorkingSet};
@@ -32,9 +33,6 @@ use crate::monitor::get_unix_time;
 
 /// Bounds the interval of a workload whose rate is nearly zero.
 const MAX_ARRIVAL_INTERVAL_S: f64 = 1e6;
-
-/// At high rates one expiry issues several requests, which saves most wake-ups. The delay counts in each latency.
-const MIN_TIMER_INTERVAL: Duration = Duration::from_micros(100);
 
 /// A volume's application, or its probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -259,7 +257,7 @@ impl State {
 }
 
 impl Generator {
-    /// Must be called inside a `LocalSet`. Nothing is issued before the first phase.
+    /// Must be called inside a `LocalRuntime`. Nothing is issued before the first phase.
     pub fn start(
         volumes: Vec<(VolumePlan, Volume)>,
         seed: u64,
@@ -367,6 +365,7 @@ impl Generator {
         state.phase_starts.push(PhaseStart { time: now, unix_time: get_unix_time(), records_due_requests });
         if !plan.volumes.is_empty() {
             state.max_backlog = plan.max_backlog;
+            set_thread_rate(plan.volumes.iter().map(|volume| volume.workload.get_iops()).sum());
         }
         state.phase_start_cpu_time = cpu_time;
         state.phase_start_counters = counters;
@@ -397,7 +396,7 @@ impl Generator {
             }
             self.fill_closed_loop(state, index, now);
         }
-        self.arm_timer(state, now);
+        self.arm_timer(state);
         Ok(())
     }
 
@@ -418,10 +417,8 @@ impl Generator {
         })
     }
 
-    /// Makes the timer expire when the next request is due, but not before `earliest_time`.
-    fn arm_timer(&self, state: &mut State, earliest_time: Instant) {
-        let Some(&Reverse((due, ..))) = state.schedule.peek() else { return };
-        let deadline = due.max(earliest_time);
+    fn arm_timer(&self, state: &mut State) {
+        let Some(&Reverse((deadline, ..))) = state.schedule.peek() else { return };
         if state.timer_deadline.is_some_and(|armed_deadline| armed_deadline <= deadline) {
             return;
         }
@@ -447,7 +444,7 @@ impl Generator {
             }
         }
         state.timer_deadline = None;
-        self.arm_timer(state, now + MIN_TIMER_INTERVAL);
+        self.arm_timer(state);
     }
 
     /// Issues or drops a source's overdue requests, up to its limit, and returns whether there was one. A source
@@ -520,7 +517,7 @@ impl Generator {
             source.in_flight_count -= 1;
             generator.fill_closed_loop(state, index, now);
             if generator.issue_due_requests(state, index, kind, now) {
-                generator.arm_timer(state, now);
+                generator.arm_timer(state);
             }
         });
     }

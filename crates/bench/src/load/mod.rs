@@ -10,6 +10,7 @@ mod coordinator;
 mod generator;
 mod link;
 mod meter;
+mod moderation;
 mod protocol;
 mod worker;
 mod working_set;

@@ -16,6 +16,7 @@ use voldrain_client::{Host, HostConfig, Volume};
 use voldrain_history::Operation;
 
 use super::generator::Generator;
+use super::moderation::delay_wake_up;
 use super::protocol::*;
 use crate::monitor::Monitor;
 use crate::testbed::{Outage, OutageCommands};
@@ -104,8 +105,8 @@ pub(super) fn serve_coordinator(
     args: WorkerArgs,
     connect: impl Future<Output = Result<(Channel<Command, Reply>, Option<IpAddr>)>>,
 ) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    tokio::task::LocalSet::new().block_on(&runtime, async {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().on_thread_park(delay_wake_up).build_local(Default::default())?.block_on(async {
         let (channel, own_address) = connect.await?;
         let probe_address = own_address.map(|address| (address, args.probe_port.unwrap_or_default()));
         let probe_socket =
