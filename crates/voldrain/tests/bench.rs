@@ -225,6 +225,26 @@ fn replicas_go_elsewhere_if_their_planned_node_takes_none() {
 }
 
 #[test]
+fn a_run_starts_without_a_missing_worker_and_reports_a_lost_one() {
+    let directory = TempDir::new().unwrap();
+    let address = voldrain_cluster::reserve_address().unwrap();
+    let mut workers = [(); 2].map(|()| {
+        build_command(directory.path(), &format!("bench worker --coordinator {address}")).spawn().unwrap()
+    });
+    let flags =
+        format!("--nodes 4 --scenario soak --duration 1s --listen {address} --workers 3 --worker-timeout 5s");
+    let benchmark = start_until_logged(directory.path(), &format!("{SMALL_CYCLE} {flags}"), "measuring");
+    // Frozen, the benchmark cannot finish before the loss.
+    kill_process(Pid::from_child(&benchmark), Signal::STOP).unwrap();
+    workers[0].kill().and_then(|()| workers[0].wait()).unwrap();
+    kill_process(Pid::from_child(&benchmark), Signal::CONT).unwrap();
+    let (report, failures) = parse_failed_report(benchmark, 3);
+    assert!(failures.contains("the volumes of 1 workers are not in the result"), "{failures}");
+    assert!(report["settings"]["worker_count"] == 2 && report["history"]["read_count"].as_u64() > Some(0));
+    workers[1].wait().unwrap();
+}
+
+#[test]
 fn the_last_replica_of_some_volumes_crashes_and_they_resume_without_it() {
     let report = run_cycle("--nodes 6 --layout uneven --wave-size 2 --scenario second-crash --away 1s");
     assert!(report["waves"][0]["dependent_volume_count"].as_u64() > Some(0));

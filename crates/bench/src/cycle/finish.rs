@@ -8,6 +8,7 @@ use anyhow::Result;
 use tokio::time::{sleep, timeout};
 
 use super::args::Scenario;
+use super::layout::REPLICA_COUNT;
 use super::long_pauses::Evidence;
 use super::machine_report::MachineReport;
 use super::node_timing::{Step, StepTiming};
@@ -17,7 +18,7 @@ use super::run::Run;
 use super::slow_volumes::add_waits;
 use super::stalls::summarize_stalls;
 use super::statistics::summarize_phases;
-use super::time_table::{BaseTimes, StepReport};
+use super::time_table::{Baseline, StepReport};
 use crate::testbed::{Injection, Monitors, log_progress};
 
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -110,9 +111,12 @@ impl Run<'_> {
         let machines =
             MachineReport::new(&fleet, &Vec::from_iter(measured_phases.map(Phase::get_unix_period)));
         let store_latency = ControllerQuantiles::from(&self.sampler.summary.store_latency);
-        let base_times = BaseTimes {
+        let prefilled_bytes =
+            if self.args.no_prefill { 0 } else { settings.working_set_bytes * REPLICA_COUNT as u64 };
+        let baseline = Baseline {
             commit_s: store_latency.p50_ms / 1000.0,
             round_trip_s: machines.round_trip.p50_ms / 1000.0,
+            prefill_rate: prefilled_bytes as f64 / settings.node_count as f64 / setup.prefill_s,
         };
         let find_host_machine =
             |index| self.load.find_worker(index).map(|worker| testbed.get_worker_machine(worker));
@@ -123,7 +127,7 @@ impl Run<'_> {
             steps: self
                 .timings
                 .iter()
-                .filter_map(|timing| StepReport::new(timing, base_times, &fleet, events))
+                .filter_map(|timing| StepReport::new(timing, baseline, &fleet, events))
                 .collect(),
             faults: self.faults,
             rollout: self.rollout,

@@ -10,7 +10,7 @@ use voldrain_api::Volume;
 
 use super::args::Layout;
 
-const REPLICA_COUNT: usize = 3;
+pub const REPLICA_COUNT: usize = 3;
 /// In an uneven layout the fullest nodes get about twice the replicas of the emptiest.
 const NODE_WEIGHTS: std::ops::Range<f64> = 0.65..1.35;
 /// For each wave, one volume is placed with each of these numbers of replicas inside it.

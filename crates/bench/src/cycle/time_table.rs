@@ -19,11 +19,14 @@ const MIN_LATENESS_S: f64 = 0.1;
 const STEAL_MARGIN_PERCENT: f32 = 15.0;
 const LAST_NODE_COUNT: usize = 3;
 
-/// The median times, in seconds, from which the limits follow.
+/// What the run has shown its machines to be capable of, from which the limits follow.
 #[derive(Clone, Copy, Debug)]
-pub struct BaseTimes {
+pub struct Baseline {
+    /// The median, like `round_trip_s`.
     pub commit_s: f64,
     pub round_trip_s: f64,
+    /// The bytes a second that the mean node took in the prefill. 0 without one.
+    pub prefill_rate: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -77,7 +80,7 @@ fn format_work(step: Step, work: u64) -> String {
     }
 }
 
-fn compute_limit(step: Step, nodes: &[NodeTiming], base: BaseTimes) -> (f64, String) {
+fn compute_limit(step: Step, nodes: &[NodeTiming], base: Baseline) -> (f64, String) {
     let (commit_count, round_trip_count) = match step {
         Step::Drain => (1, 5),
         Step::Retire | Step::CatchUp => (2, 4),
@@ -90,12 +93,12 @@ fn compute_limit(step: Step, nodes: &[NodeTiming], base: BaseTimes) -> (f64, Str
         "{commit_count} x {commit_ms:.1} ms of commit and {round_trip_count} x {round_trip_ms:.2} ms of round trip"
     );
     let rates = nodes.iter().filter(|node| node.is_finished).map(|node| node.work as f64 / node.duration_s);
-    let best_rate = rates.fold(0.0, f64::max);
+    let best_rate = rates.fold(base.prefill_rate, f64::max);
+    let source = if best_rate > base.prefill_rate { "fastest node" } else { "prefill" };
     if step == Step::CatchUp && best_rate > 0.0 {
         let mean_bytes = nodes.iter().map(|node| node.work).sum::<u64>() / nodes.len() as u64;
         limit_s = limit_s.max(mean_bytes as f64 / best_rate);
-        basis =
-            format!("{} a node at the fastest node's {}/s", ByteSize(mean_bytes), ByteSize(best_rate as u64));
+        basis = format!("{} a node at the {source}'s {}/s", ByteSize(mean_bytes), ByteSize(best_rate as u64));
     }
     (limit_s, basis)
 }
@@ -165,7 +168,7 @@ impl StepReport {
     /// Returns `None` for a step without nodes.
     pub fn new(
         timing: &StepTiming,
-        base: BaseTimes,
+        base: Baseline,
         fleet: &FleetRecord,
         fault_events: &[Event],
     ) -> Option<Self> {
@@ -288,7 +291,7 @@ mod tests {
     use super::*;
     use crate::monitor::{MachineRecord, Stall, StallKind};
 
-    const BASE: BaseTimes = BaseTimes { commit_s: 0.004, round_trip_s: 0.02 };
+    const BASE: Baseline = Baseline { commit_s: 0.004, round_trip_s: 0.02, prefill_rate: 50.0 };
 
     /// Nodes 1 to 9 copy 100 bytes in as many seconds. Node 10 takes 50 s, and is changed by `update_last`.
     fn build_report(
@@ -318,6 +321,12 @@ mod tests {
         let report = build_report(|_, _, _| {});
         assert_eq!([report.limit_s, report.half_s, report.p90_s, report.last_s], [1.0, 5.0, 9.0, 50.0]);
         assert_eq!(report.last_nodes[0].cause, TailCause::Unknown);
+    }
+
+    #[test]
+    fn a_catch_up_in_which_every_node_is_slow_gets_its_limit_from_the_prefill() {
+        let node = NodeTiming { duration_s: 20.0, is_finished: true, work: 100, ..NodeTiming::default() };
+        assert_eq!(compute_limit(Step::CatchUp, &[node], BASE).0, 2.0);
     }
 
     #[test]
