@@ -4,6 +4,8 @@
 mod copy_order;
 #[path = "replicators/corrupt_blocks.rs"]
 mod corrupt_blocks;
+#[path = "replicators/demotion.rs"]
+mod demotion;
 #[path = "replicators/disk_faults.rs"]
 mod disk_faults;
 #[path = "replicators/epochs.rs"]
@@ -305,6 +307,10 @@ impl Cluster {
                     self.replicators[connection.0 as usize].handle_reply(now, key, reply);
                 }
                 Output::HostResponse(response) => self.responses.push(response),
+                // The leader grants every request.
+                Output::LagReport(report) if report.requested_node.is_some() => {
+                    self.replicators[index].handle_demotion_verdict(now, report.build_verdict(true))
+                }
                 Output::ReplicaStatus(status) => self.replica_statuses.push(status),
                 Output::TargetStatus(status) => {
                     self.failure_count += status

@@ -141,7 +141,8 @@ impl Target {
     fn may_demote(&self, env: &TargetEnv, node: NodeId) -> bool {
         let context = &*env.context;
         self.get_quorum().can_demote(node, |_| true)
-            && !self.is_restoring()
+            // Reads start with the acknowledgement of the first entry, and need every committed entry in the local replica.
+            && self.members.get_local().is_some_and(|member| member.is_awaited() && member.is_complete())
             && context.lease.is_valid(context.now)
             && context.masking.has_lag_capacity(&context.config)
     }

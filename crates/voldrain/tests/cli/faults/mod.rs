@@ -4,6 +4,7 @@ mod clones;
 mod control_plane;
 mod controller_files;
 mod deltas;
+mod demotion;
 mod disk_loss;
 mod disks;
 mod file_systems;
