@@ -25,7 +25,7 @@ use crate::discards::may_free_space;
 use crate::format::{Address, BLOCK_BYTES, EXTENT_BLOCKS, count_regions, get_length, push_range};
 use crate::io::{Lane, Purpose};
 use crate::log::Acknowledgement;
-use crate::record::{Action, Bypass, DataSource, compute_checksums};
+use crate::record::{Action, Bypass, DataSource, compute_checksums, encode_recent_snapshots};
 use crate::replica::count_reserved_blocks;
 use crate::view::{Lookup, Source, View};
 
@@ -220,18 +220,26 @@ pub fn log_action(
     let acknowledgement =
         index.filter(|_| is_awaited).map(|index| Acknowledgement { replica: id, volume, index });
     let data = action.list_data().map(|(_, data)| data).filter(|_| matches!(source, DataSource::Logged));
-    context.log.append_record(
-        context.devices.io.now,
-        &action.encode_record(id, &source),
-        data,
-        acknowledgement,
-    );
+    let mut record = action.encode_record(id, &source);
+    if let Some(replica) = context.replicas.get_replica_mut(id) {
+        let recent =
+            replica.snapshot_repetition.poll_snapshots(&replica.state, context.log.get_head().number);
+        record.recent_snapshots = recent.as_ref().map(encode_recent_snapshots);
+    }
+    context.log.append_record(context.devices.io.now, &record, data, acknowledgement);
     let may_commit_damaged_entry = matches!(action, Action::Apply(Record::Commit(_)))
         && context
             .replicas
             .get_replica(id)
             .is_some_and(|replica| replica.state.first_damaged_entry.is_some());
     apply_logged_action(context, id, action, source);
+    if context
+        .replicas
+        .get_replica_mut(id)
+        .is_some_and(|replica| std::mem::take(&mut replica.snapshots.has_new_damage))
+    {
+        context.events.push_back(StoreEvent::SnapshotsDamaged { replica: id, volume });
+    }
     if may_commit_damaged_entry && let Some(replica) = context.replicas.get_replica(id) {
         let lost_blocks = replica.lost_blocks.iter().cloned();
         context.events.extend(lost_blocks.map(|blocks| StoreEvent::BlocksUnreadable {

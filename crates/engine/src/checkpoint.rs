@@ -186,7 +186,8 @@ impl Checkpointer {
         }
         let has_changes = context.replicas.generation.start_time.is_some();
         let max_bytes = context.config.get_max_generation_bytes();
-        self.is_requested
+        (std::mem::take(&mut context.needs_checkpoint) && has_changes)
+            || self.is_requested
             || self.get_start_deadline(context).is_some_and(|deadline| deadline <= now)
             || (has_changes && context.get_generation_bytes() as f64 >= max_bytes as f64 * START_FRACTION)
             || context.tree.freed.len() >= MAX_FREED_RANGES

@@ -37,6 +37,8 @@ pub struct Context {
     pub disk_load: DiskLoad,
     /// The blocks that the running checkpoint may still need.
     pub checkpoint_reserved_block_count: u64,
+    /// Makes the next checkpoint start without waiting for its interval.
+    pub needs_checkpoint: bool,
     /// Set by a part that has stopped only to let the event loop run.
     pub has_more_work: bool,
 }

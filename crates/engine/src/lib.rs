@@ -40,6 +40,7 @@ mod partial_extents;
 mod punch_pacer;
 mod query;
 mod read_retry;
+mod recent_snapshots;
 mod reclaim;
 mod record;
 mod replay;

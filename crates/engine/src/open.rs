@@ -226,6 +226,7 @@ impl Store {
             events: VecDeque::new(),
             disk_load: Default::default(),
             checkpoint_reserved_block_count: 0,
+            needs_checkpoint: false,
             has_more_work: false,
             config,
         };

@@ -419,6 +419,13 @@ impl Query {
         {
             context.add_damaged_snapshot_blocks(self.replica, piece.blocks.clone(), false);
         }
+        // Writeback marks the versions that are lost with a live page, and no repair of them holds before that.
+        let is_unmarked = |blocks| {
+            let replica = context.replicas.get_replica(self.replica);
+            replica.is_some_and(|replica| replica.snapshots.lost_blocks.gaps(blocks).next().is_some())
+        };
+        context.needs_checkpoint |=
+            !self.pins.has_read_error && selection.lost_snapshot_blocks.iter().any(is_unmarked);
         for (snapshot, blocks) in &selection.unreadable_snapshot_pages {
             context.add_damaged_snapshot_blocks(self.replica, blocks.clone(), false);
             if !self.pins.has_read_error {

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use uuid::Uuid;
 use voldrain_disk_io::BufferPool;
 use voldrain_storage::{
-    CopySource, Entry, Extent, ExtentContent, Gap, Lineage, OlderVersions, Operation, Record, ReplicaState,
-    SalvageBounds,
+    CopySource, Entry, Extent, ExtentContent, Gap, Lineage, OlderVersions, Operation, RecentSnapshots,
+    Record, ReplicaState, SalvageBounds,
 };
 use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Snapshot, VolumeId};
 
@@ -358,7 +358,13 @@ impl Action {
                 Stored::SetComparisonEpoch(messages::OptionalEpoch { epoch: epoch.map(|epoch| epoch.0) })
             }
         };
-        messages::LogRecord { replica: replica.0, checksums, runs, action: Some(action) }
+        messages::LogRecord {
+            replica: replica.0,
+            checksums,
+            runs,
+            action: Some(action),
+            recent_snapshots: None,
+        }
     }
 
     /// Returns `None` if `action` has a kind that this build does not know, or does not match `data`.
@@ -450,6 +456,20 @@ fn decode_snapshot(snapshot: &messages::Snapshot) -> Snapshot {
         name: snapshot.name.clone(),
         created_at_ms: snapshot.created_at_ms,
         size_bytes: snapshot.size_bytes,
+    }
+}
+
+pub fn encode_recent_snapshots(recent: &RecentSnapshots) -> Box<messages::RecentSnapshots> {
+    Box::new(messages::RecentSnapshots {
+        retained: recent.retained.iter().map(|sequence| sequence.0).collect(),
+        created: recent.created.iter().map(encode_snapshot).collect(),
+    })
+}
+
+pub fn decode_recent_snapshots(recent: &messages::RecentSnapshots) -> RecentSnapshots {
+    RecentSnapshots {
+        retained: recent.retained.iter().copied().map(SequenceNumber).collect(),
+        created: recent.created.iter().map(decode_snapshot).collect(),
     }
 }
 

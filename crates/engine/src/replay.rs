@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use voldrain_disk_io::{BufferPool, FileHandle};
-use voldrain_storage::{LogDamage, Record, UNKNOWN_VOLUME};
+use voldrain_storage::{LogDamage, RecentSnapshots, Record, UNKNOWN_VOLUME};
 use voldrain_types::{BLOCK_SIZE, Position, ReplicaId};
 
 use crate::admission::apply_logged_action;
@@ -15,7 +15,7 @@ use crate::format::messages::{LogRecord, Summary, decode_messages};
 use crate::format::pages::ADDRESS_LIMIT;
 use crate::format::{BLOCK_BYTES, get_length};
 use crate::log::{FILE_NAMES, LogPosition};
-use crate::record::{Action, Bypass, DataSource, validate_record};
+use crate::record::{Action, Bypass, DataSource, decode_recent_snapshots, validate_record};
 use crate::{Store, StoreError};
 
 /// How far beyond the last intact frame the next one is searched for after a clean stop. It exceeds the largest
@@ -38,6 +38,7 @@ struct DecodedRecord {
     replica: ReplicaId,
     action: Action,
     source: DataSource,
+    recent_snapshots: Option<RecentSnapshots>,
 }
 
 fn new_corrupt_error(header: &FrameHeader, reason: &str) -> StoreError {
@@ -50,7 +51,7 @@ fn new_corrupt_error(header: &FrameHeader, reason: &str) -> StoreError {
 fn decode_frame(frame: &Frame) -> Result<Vec<DecodedRecord>, StoreError> {
     let mut remaining_data = frame.data.clone();
     let decode_record = |record: Result<LogRecord, String>| {
-        let LogRecord { replica, checksums, runs, action } = record?;
+        let LogRecord { replica, checksums, runs, action, recent_snapshots } = record?;
         runs.iter().try_for_each(|run| run.check_bounds(ADDRESS_LIMIT))?;
         let checksum_count = checksums.len() / size_of::<u32>();
         let (data, source) = if runs.is_empty() {
@@ -71,7 +72,8 @@ fn decode_frame(frame: &Frame) -> Result<Vec<DecodedRecord>, StoreError> {
         };
         let action = action.and_then(|action| Action::decode_action(action, data));
         let action = action.ok_or("a record has a kind that this build does not know")?;
-        Ok(DecodedRecord { replica: ReplicaId(replica), action, source })
+        let recent_snapshots = recent_snapshots.as_deref().map(decode_recent_snapshots);
+        Ok(DecodedRecord { replica: ReplicaId(replica), action, source, recent_snapshots })
     };
     let records: Result<_, String> = decode_messages(frame.descriptor.clone()).map(decode_record).collect();
     records.map_err(|reason| new_corrupt_error(&frame.header, &reason))
@@ -265,7 +267,7 @@ impl Replayer<'_> {
     fn replay_record(
         &mut self,
         header: &FrameHeader,
-        DecodedRecord { replica, action, source }: DecodedRecord,
+        DecodedRecord { replica, action, source, recent_snapshots }: DecodedRecord,
     ) -> Result<(), StoreError> {
         // A mark changes no block, so a damaged replica can still be restored with its file.
         self.changed_replicas.extend((!matches!(action, Action::MarkLostRecords)).then_some(replica));
@@ -280,6 +282,9 @@ impl Replayer<'_> {
         if has_hole && !matches!(action, Action::Create(_) | Action::Delete) {
             self.recreate_lost_replica(header, replica)?;
         }
+        recent_snapshots
+            .into_iter()
+            .for_each(|snapshots| self.damage.set_recent_snapshots(replica, snapshots));
         let state = self.store.context.replicas.get_replica(replica).map(|replica| &replica.state);
         match (action, state) {
             (action @ (Action::Create(_) | Action::Delete), _) => {

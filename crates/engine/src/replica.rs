@@ -12,6 +12,7 @@ use crate::changes::{Change, ChangeMap, Content};
 use crate::containers::Containers;
 use crate::format::{Address, count_regions, get_length, messages, push_range};
 use crate::map::{MapId, Owner};
+use crate::recent_snapshots::SnapshotRepetition;
 use crate::record::{Action, DataSource, encode_state};
 use crate::snapshot_changes::SnapshotChanges;
 use crate::tree::Tree;
@@ -40,6 +41,7 @@ pub struct Replica {
     /// The changes of the current generation to the live map.
     pub changes: ChangeMap,
     pub snapshots: SnapshotChanges,
+    pub snapshot_repetition: SnapshotRepetition,
     /// The replica's share of the current generation, if it has a record there.
     pub generation_bytes: Option<u64>,
 }
@@ -69,6 +71,7 @@ impl Replica {
     ) -> Self {
         let mut replica = Self {
             map,
+            snapshot_repetition: SnapshotRepetition::new(&state),
             state,
             health: Health::Usable,
             damage,
@@ -135,6 +138,9 @@ impl Replica {
                 self.tail_reserved_block_count +=
                     count_reserved_blocks(entry, matches!(source, DataSource::Bypassed(_)));
                 self.snapshots.handle_append(entry);
+                if matches!(entry.operation, Operation::CreateSnapshot(_) | Operation::DeleteSnapshot(_)) {
+                    self.snapshot_repetition.handle_change();
+                }
                 if !matches!(source, DataSource::Logged) {
                     self.tail_sources.insert(entry.position.sequence, source);
                 }
@@ -142,7 +148,13 @@ impl Replica {
             (Record::Install { progress, .. }, source) => {
                 source.list_install_changes(record, &mut |change| {
                     // A copy into a gap may be older than the lost version.
-                    update_lost_blocks(&mut self.lost_blocks, &change, &source, progress.is_none());
+                    update_lost_blocks(
+                        &mut self.lost_blocks,
+                        &mut self.snapshots,
+                        &change,
+                        &source,
+                        progress.is_none(),
+                    );
                     self.snapshots.handle_copy(&change);
                     self.snapshots.insert_live_change(&mut self.changes, change, freed)
                 })
@@ -150,6 +162,9 @@ impl Replica {
             (Record::InstallOlderVersions { versions, repaired_blocks }, source) => {
                 self.snapshots.update_lost_blocks(&versions.lost_blocks, repaired_blocks);
                 source.list_install_changes(record, &mut |change| {
+                    if matches!(change.content, Content::Corrupt) {
+                        self.snapshots.add_corrupt_version(change.blocks.clone());
+                    }
                     self.snapshots.handle_copy(&change);
                     self.snapshots.insert_live_change(&mut self.changes, change, freed)
                 });
@@ -157,6 +172,8 @@ impl Replica {
             _ => {}
         }
         let drops_tail = matches!(record, Record::Truncate(_) | Record::Skip { .. });
+        let had_snapshots =
+            !self.state.snapshots.is_empty() || self.snapshots.get_newest_snapshot().is_some();
         let mut has_snapshot_change = drops_tail || matches!(record, Record::ReleaseSnapshot(_));
         let first_damaged = self.state.first_damaged_entry;
         self.state.apply(record, |entry| {
@@ -167,13 +184,16 @@ impl Replica {
             let corrupt_blocks = if is_damaged { source.list_corrupt_blocks(&entry) } else { Vec::new() };
             has_snapshot_change |= self.snapshots.handle_commit(&entry, freed);
             source.list_entry_changes(entry, &mut |change| {
-                update_lost_blocks(&mut self.lost_blocks, &change, &source, true);
+                update_lost_blocks(&mut self.lost_blocks, &mut self.snapshots, &change, &source, true);
                 self.snapshots.insert_live_change(&mut self.changes, change, freed)
             });
             self.lost_blocks.extend(corrupt_blocks.into_iter().map(|block| block..block + 1));
         });
         if has_snapshot_change {
             self.snapshots.handle_state(&self.state, freed);
+            if had_snapshots || !self.state.snapshots.is_empty() {
+                self.snapshot_repetition.handle_change();
+            }
         }
         if drops_tail {
             let first_dropped =
@@ -187,6 +207,7 @@ impl Replica {
 /// `is_current` says that `change` has the latest version of its blocks.
 fn update_lost_blocks(
     lost_blocks: &mut RangeSet<u64>,
+    snapshots: &mut SnapshotChanges,
     change: &Change,
     source: &DataSource,
     is_current: bool,
@@ -195,7 +216,16 @@ fn update_lost_blocks(
         _ if change.blocks.is_empty() => {}
         (Content::Corrupt, DataSource::Damaged(_)) => lost_blocks.insert(change.blocks.clone()),
         (Content::Corrupt, _) => {}
-        _ if is_current && !lost_blocks.is_empty() => lost_blocks.remove(change.blocks.clone()),
+        _ if !lost_blocks.is_empty() => {
+            for lost in lost_blocks.overlapping(&change.blocks) {
+                snapshots.add_corrupt_version(
+                    lost.start.max(change.blocks.start)..lost.end.min(change.blocks.end),
+                );
+            }
+            if is_current {
+                lost_blocks.remove(change.blocks.clone());
+            }
+        }
         _ => {}
     }
 }
@@ -390,6 +420,7 @@ impl Replicas {
             map.frozen_changes = std::mem::take(&mut replica.changes);
             map.frozen_committed = replica.state.committed.sequence;
             map.frozen_snapshots = replica.snapshots.get_retained().to_vec();
+            replica.snapshot_repetition.end_generation(&replica.state);
             let (snapshot_changes, reserved_page_count) = replica.snapshots.take_changes(&replica.state);
             for (snapshot, changes) in snapshot_changes {
                 let id = tree.get_or_create_snapshot_map(replica.map, snapshot);

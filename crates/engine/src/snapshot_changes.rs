@@ -52,6 +52,8 @@ pub struct SnapshotChanges {
     pub lost_blocks: RangeSet<u64>,
     /// The blocks of which this run has found an older version corrupt or unreadable.
     pub unreadable_blocks: RangeSet<u64>,
+    /// Whether a record has added to either set, and no event has reported that yet.
+    pub has_new_damage: bool,
 }
 
 impl SnapshotChanges {
@@ -207,5 +209,14 @@ impl SnapshotChanges {
             self.unreadable_blocks.remove(repaired_blocks.clone());
         }
         self.lost_blocks.extend(lost_blocks.iter().filter(|blocks| !blocks.is_empty()).cloned());
+        self.has_new_damage |= !lost_blocks.is_empty();
+    }
+
+    /// Notes that a corrupt version of `blocks` may have become an older one.
+    pub fn add_corrupt_version(&mut self, blocks: Range<u64>) {
+        if !self.retained.is_empty() && !blocks.is_empty() {
+            self.unreadable_blocks.insert(blocks);
+            self.has_new_damage = true;
+        }
     }
 }

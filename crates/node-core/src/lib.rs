@@ -61,7 +61,7 @@ pub struct Config {
     pub random_seed: u64,
 }
 
-/// For the shards, in order. `Verify` and `Demotion` are for the volume's shard, and the others are for every shard.
+/// For the shards, in order. `Verify`, `Demotion` and `ChangeSnapshots` are for the volume's shard, and the others are for every shard.
 #[derive(Clone, Debug)]
 pub enum ShardCommand {
     Snapshot {
@@ -77,6 +77,11 @@ pub enum ShardCommand {
     },
     EndUnassignedAssociation(HostId),
     Demotion(voldrain_types::DemotionVerdict),
+    ChangeSnapshots {
+        request_id: u64,
+        volume: VolumeId,
+        change: voldrain_types::SnapshotChange,
+    },
     Verify {
         request_id: u64,
         volume: VolumeId,

@@ -116,6 +116,9 @@ impl NodeCore {
                     ShardCommand::Snapshot { cluster, node, snapshot_number, update }
                 }
                 ControllerMessage::Update(update) => ShardCommand::Update(Arc::new(update)),
+                ControllerMessage::ChangeSnapshots { request_id, volume, change } => {
+                    ShardCommand::ChangeSnapshots { request_id, volume, change }
+                }
                 ControllerMessage::Verify { request_id, volume, is_deferrable } => {
                     ShardCommand::Verify { request_id, volume, is_deferrable }
                 }

@@ -21,7 +21,7 @@ pub struct ShardReport {
     pub activity: Option<Vec<TargetActivity>>,
     pub long_waits: Vec<LongWait>,
     pub health_samples: Vec<HealthSample>,
-    pub verify_results: Vec<NodeMessage>,
+    pub command_results: Vec<NodeMessage>,
     pub lag_reports: Vec<voldrain_types::LagReport>,
     pub store_positions: Vec<StorePosition>,
     /// The disks on which the shard has opened its store, each with the position that the store lacks.

@@ -145,6 +145,9 @@ pub trait ShardDriver {
             ShardCommand::EndUnassignedAssociation(host) => {
                 return self.get_core().get_nvme().end_unassigned_association(now, host);
             }
+            ShardCommand::ChangeSnapshots { request_id, volume, change } => {
+                return self.get_core().replicator.change_snapshots(now, request_id, volume, change);
+            }
             ShardCommand::Verify { request_id, volume, is_deferrable } => {
                 return self.get_core().replicator.start_verify(now, request_id, volume, is_deferrable);
             }
@@ -257,8 +260,11 @@ fn handle_replicator_output(driver: &mut (impl ShardDriver + ?Sized), output: Ou
         Output::StorePosition(position) => reporter.get_pending().store_positions.push(position),
         Output::StoreChecked { disk, missed } => reporter.get_pending().checked_stores.push((disk, missed)),
         Output::ReplicaDeleted(order) => reporter.get_pending().report.deleted_replicas.push(order),
+        Output::SnapshotsChanged { request_id, outcome } => {
+            reporter.get_pending().command_results.push(NodeMessage::SnapshotsChanged { request_id, outcome })
+        }
         Output::VerifyFinished { request_id, result } => {
-            reporter.get_pending().verify_results.push(NodeMessage::VerifyFinished { request_id, result })
+            reporter.get_pending().command_results.push(NodeMessage::VerifyFinished { request_id, result })
         }
         Output::SwitchoverFinished { .. } | Output::Paused { .. } => {}
     }

@@ -101,6 +101,7 @@ impl Reconciler {
         if self.cluster.now >= self.detector.get_next_check_time() {
             self.run_periodic_checks();
         }
+        self.advance_snapshot_commands();
         if self.streams.has_waiting_snapshots {
             self.admit_joining_nodes();
         }

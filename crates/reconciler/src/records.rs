@@ -38,6 +38,8 @@ pub struct ClusterRecord {
     pub common_feature_level: u32,
     /// The highest level of any `Feature` that the cluster has used. Nodes and controllers of a lower one are refused.
     pub required_feature_level: u32,
+    /// Until then, a volume whose target has not reported has no snapshot.
+    pub has_had_snapshots: bool,
     /// An operator has paused repair, balancing and scheduled verification.
     pub is_background_paused: bool,
     /// An operator has asked for even allocation, which is not reached yet.
@@ -244,6 +246,8 @@ pub struct StoredVolume {
     pub pending_size_bytes: Option<u64>,
     /// The Unix time of its creation or of the latest comparison of all its replicas. Zero if it is unknown.
     pub verified_at_ms: u64,
+    /// No replica has a block with the checksum of release 0.2.0. False if that is unknown.
+    pub has_strong_checksums: bool,
     /// `VolumeRecord::allows_demotion` is set once the witnesses have saved this.
     pub is_demotion_pending: bool,
     /// What the latest comparison found.
@@ -289,6 +293,7 @@ impl StoredVolume {
             pending_redundancy: None,
             pending_size_bytes: None,
             verified_at_ms: 0,
+            has_strong_checksums: false,
             is_demotion_pending: false,
             mismatched_block_count: 0,
             stale_since: Vec::new(),

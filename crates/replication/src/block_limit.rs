@@ -23,6 +23,11 @@ impl BlockLimit {
                 let last_written = extents.iter().rfind(|extent| extent.stamp.0 > 0);
                 self.raise_to(last_written.map_or(0, |extent| extent.blocks.end));
             }
+            Record::InstallOlderVersions { versions, .. } => {
+                let ranges =
+                    versions.extents.iter().map(|extent| &extent.blocks).chain(&versions.lost_blocks);
+                ranges.for_each(|blocks| self.raise_to(blocks.end));
+            }
             _ => {}
         }
     }
@@ -34,6 +39,10 @@ impl BlockLimit {
                 extent.blocks.end = extent.blocks.end.min(self.0);
             }
             !extent.blocks.is_empty()
+        });
+        result.older_versions.lost_blocks.retain_mut(|blocks| {
+            blocks.end = blocks.end.min(self.0);
+            !blocks.is_empty()
         });
     }
 }

@@ -64,6 +64,18 @@ pub enum Safeguard {
     InSyncPromotion,
     /// I6: reads see the entries that are acknowledged and not committed.
     ReadOverlay,
+    /// A skip replaces the replica's snapshots with those at its position.
+    SkippedSnapshots,
+    /// A copy installs the versions that snapshots retain.
+    OlderVersions,
+    /// A copy marks the blocks of which its source may lack an older version.
+    LostVersions,
+    /// A repair that is ahead of the log marks the blocks whose versions a snapshot in between may need.
+    RepairAheadOfSnapshot,
+    /// A replica releases the snapshots that the source of a copy has released.
+    ReleasePropagation,
+    /// A salvage keeps only the snapshots that its members cover.
+    SnapshotCoverage,
 }
 
 #[derive(Clone, Debug)]

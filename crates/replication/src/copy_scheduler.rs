@@ -14,7 +14,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use voldrain_storage::{Extent, LogIndex, Urgency};
+use voldrain_storage::{LogIndex, Urgency};
 use voldrain_types::{BLOCK_SIZE, DiskKey, ReplicaId, Timestamp, VolumeId};
 
 use crate::block_source::{CopyEnv, CopyOptions};
@@ -160,7 +160,9 @@ impl CopyScheduler {
         };
         let is_urgent = volume.catch_up.repairs.has_request(tag)
             || self.fetch_tags.contains(&tag)
-            || reply.as_ref().is_none_or(|reply| reply.result.extents.is_empty());
+            || reply.as_ref().is_none_or(|reply| {
+                reply.result.extents.is_empty() && reply.result.older_versions.extents.is_empty()
+            });
         let copy = ReceivedCopy { volume: volume.record.id, tag, reply, is_urgent };
         match is_urgent {
             true => self.received_copies.push_front(copy),
@@ -236,7 +238,7 @@ impl CopyScheduler {
             self.forget_request(copy.tag);
             let Some(volume) = volumes.get_mut(&copy.volume) else { continue };
             if let Some((limit, reply)) = find_bandwidth_limit(context, volume).zip(copy.reply.as_ref()) {
-                let byte_count: usize = reply.result.extents.iter().map(Extent::get_data_length).sum();
+                let byte_count = reply.result.get_data_length();
                 self.next_paced_request_at =
                     self.next_paced_request_at.max(context.now.saturating_sub(MAX_PACING_CREDIT))
                         + Duration::from_secs_f64(byte_count as f64 / limit.get() as f64);

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use voldrain_storage::{Entry, Lineage, SalvageBounds, ScanMode, ScanResult};
 use voldrain_types::{
-    Epoch, Position, ReplicaId, SequenceNumber, StorePosition, StoreRevision, Timestamp, VolumeId,
+    Epoch, Position, ReplicaId, SequenceNumber, Snapshot, StorePosition, StoreRevision, Timestamp, VolumeId,
 };
 
 /// Increases with each session that a replicator opens.
@@ -94,6 +94,7 @@ pub enum SessionRequest {
         known_committed: Vec<Position>,
         complete_at: SequenceNumber,
         lineage: Lineage,
+        snapshots: Vec<Snapshot>,
     },
     Append {
         entry: Entry,
@@ -103,6 +104,8 @@ pub enum SessionRequest {
     Close,
     /// The target's lineage rejects the replica's committed position. Releases before 0.4.0 ignore it.
     MarkDiverged,
+    /// The log deletes this committed snapshot, and that entry waits for space on the replica's disk.
+    ReleaseSnapshot(SequenceNumber),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,6 +190,8 @@ pub enum SessionReply {
     Busy,
     /// A reply is late, because the disk is full.
     WaitingForSpace,
+    /// The replica has released this snapshot, because the source of a copy had.
+    SnapshotReleased(SequenceNumber),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -221,6 +226,20 @@ pub struct LogSummary {
     pub needs_comparison: bool,
     /// See `ReplicaState::salvage_bounds`.
     pub salvage_bounds: Option<SalvageBounds>,
+    pub snapshots: SnapshotSummary,
+}
+
+/// A replica's snapshots at the moment a session opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SnapshotSummary {
+    /// Those at `LogSummary::committed`. Empty if `LogSummary::is_resumed`.
+    pub committed: Vec<Snapshot>,
+    /// See `ReplicaState::released_snapshots`.
+    pub released: Vec<SequenceNumber>,
+    pub deleted_in_tail: Vec<SequenceNumber>,
+    /// Up to this number, the replica has every version after its `delta_start` that a snapshot needs, unless it has
+    /// deleted or released that snapshot.
+    pub covered_through: SequenceNumber,
 }
 
 impl LogSummary {
@@ -251,6 +270,16 @@ pub struct ScanReply {
     pub committed: Option<Position>,
     /// The source's own `ReplicaState::source_positions`.
     pub source_positions: Vec<Position>,
+    pub snapshots: SourceSnapshots,
+}
+
+/// The snapshots of the source of a scan, at its committed position.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SourceSnapshots {
+    /// Ascending.
+    pub retained: Vec<SequenceNumber>,
+    /// See `ReplicaState::released_snapshots`.
+    pub released: Vec<SequenceNumber>,
 }
 
 impl ScanReply {

@@ -80,6 +80,10 @@ pub enum Output {
         node: NodeId,
         duration: std::time::Duration,
     },
+    SnapshotsChanged {
+        request_id: u64,
+        outcome: voldrain_types::SnapshotOutcome,
+    },
     VerifyFinished {
         request_id: u64,
         result: Result<VerifyReport, String>,

@@ -2,6 +2,7 @@
 
 mod scan;
 mod session;
+mod snapshots;
 
 use voldrain_storage::{ALL_BLOCKS, Gap, LogIndex, Record, ReplicaState};
 use voldrain_types::{DiskKey, Epoch, Member, Position, ReplicaId, SequenceNumber, VolumeId, VolumeRecord};

@@ -7,11 +7,14 @@
 //! A request is answered only by a comparison that started after it arrived. Requests that arrive
 //! during one comparison share the next.
 
+mod snapshots;
+
 use std::collections::BTreeSet;
 
 use voldrain_storage::{Extent, ExtentContent, ScanMode, ScanResult};
 use voldrain_types::{BLOCK_SIZE, Member, Position, Role, SequenceNumber, VerifyReport, VolumeRecord};
 
+use self::snapshots::compare_snapshots;
 use crate::Output;
 use crate::context::Context;
 use crate::message::{ScanReply, ScanRequest};
@@ -26,8 +29,8 @@ pub(crate) struct Verification {
     is_deferrable: bool,
     next_block: u64,
     round_sequence: SequenceNumber,
-    /// The tag and the result of each member's scan in this round.
-    scans: Vec<(u64, Option<ScanResult>)>,
+    /// The tag and the reply of each member's scan in this round.
+    scans: Vec<(u64, Option<ScanReply>)>,
     report: VerifyReport,
 }
 
@@ -62,6 +65,7 @@ impl Verification {
     fn new(members: Vec<Member>) -> Self {
         let report = VerifyReport {
             compared_replicas: members.iter().map(|member| member.replica).collect(),
+            has_strong_checksums: true,
             ..VerifyReport::default()
         };
         Self { members, report, ..Self::default() }
@@ -110,12 +114,16 @@ impl Verification {
         let Some(reply) = reply else {
             return Some(Err(format!("replica {} did not answer the scan", self.members[index].replica)));
         };
-        self.scans[index].1 = Some(reply.result);
-        let results: Vec<&ScanResult> =
-            self.scans.iter().map(|(_, result)| result.as_ref()).collect::<Option<_>>()?;
+        self.scans[index].1 = Some(reply);
+        let replies: Vec<&ScanReply> =
+            self.scans.iter().map(|(_, reply)| reply.as_ref()).collect::<Option<_>>()?;
+        let results = Vec::from_iter(replies.iter().map(|reply| &reply.result));
         let mismatched_blocks;
         (self.next_block, mismatched_blocks) =
             compare_results(&results, self.round_sequence, &mut self.report);
+        self.report.has_strong_checksums &=
+            results.iter().all(|result| result.has_weak_checksums == Some(false));
+        compare_snapshots(&replies, self.round_sequence, self.next_block, &mut self.report);
         if let Some(own_index) = self.members.iter().position(|member| member.node == context.node) {
             let disputed_blocks =
                 mismatched_blocks.iter().filter(|block| is_disputed(&results, own_index, **block));

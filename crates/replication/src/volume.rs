@@ -16,6 +16,7 @@ use crate::conversion::Conversion;
 use crate::history_check::HistoryCheck;
 use crate::message::{Revocation, ScanReply};
 use crate::replica::Replica;
+use crate::snapshot_repair::SnapshotRepair;
 use crate::target::{Target, TargetEnv};
 use crate::verify::{Verification, get_block_count};
 use crate::{LinkClass, LinkKey, Output, Reply, Safeguard};
@@ -25,6 +26,7 @@ pub(crate) struct Volume {
     pub replica: Replica,
     pub catch_up: CatchUp,
     pub conversion: Conversion,
+    pub snapshot_repair: SnapshotRepair,
     /// The blocks that the store has lost, from this one on, are not queued for repair yet.
     pub next_lost_block: Option<u64>,
     /// For a replica whose disk arrives later. It exceeds the epoch of an unconfirmed record.
@@ -61,6 +63,7 @@ impl Volume {
             startup_fence: fence,
             catch_up: CatchUp::default(),
             conversion: Conversion::default(),
+            snapshot_repair: SnapshotRepair::default(),
             next_lost_block: Some(0),
             target: None,
             handoff_deadline: None,
@@ -87,6 +90,7 @@ impl Volume {
             self.shut_down(context, Revocation::StorageFailed);
             self.replica.reopen(context, member, &record, self.startup_fence, is_failed);
             (self.catch_up, self.next_lost_block) = (CatchUp::default(), Some(0));
+            self.snapshot_repair = SnapshotRepair::default();
             self.apply_assignment(context, &Assignment { record, should_prepare: false });
         }
     }
@@ -145,6 +149,7 @@ impl Volume {
             || self.replica.has_pending_replies()
             || self.history_check.is_some()
             || self.conversion.has_timeouts(&self.record)
+            || self.snapshot_repair.has_work()
     }
 
     pub fn needs_advance(&self) -> bool {
@@ -305,6 +310,9 @@ impl Volume {
             self.with_target(context, |target, env| target.handle_repeated_read(env, tag, reply));
             return;
         }
+        if self.snapshot_repair.has_scan(tag) {
+            return self.snapshot_repair.handle_reply(context, &mut self.replica, reply);
+        }
         if let Some(check) = self.history_check.as_mut().filter(|check| check.has_scan(tag)) {
             return check.handle_reply(context, &self.record, &mut self.replica, tag, reply);
         }
@@ -357,7 +365,8 @@ impl Volume {
     fn has_lost_blocks(&self, context: &Context) -> bool {
         self.replica.get_state(context).is_some()
             && (self.catch_up.repairs.has_work()
-                || context.store.find_lost_blocks(self.replica.id, 0).is_some())
+                || context.store.find_lost_blocks(self.replica.id, 0).is_some()
+                || self.snapshot_repair.is_repairing(context, self.replica.id))
     }
 
     /// Leaves room in the queue for the repairs that reads wait for.
@@ -374,6 +383,7 @@ impl Volume {
     pub fn advance(&mut self, context: &mut Context) -> Option<Timestamp> {
         self.conversion.advance(context, &self.record, &mut self.replica, &mut self.catch_up);
         self.request_lost_blocks(context);
+        self.snapshot_repair.advance(context, &self.record, &self.replica);
         if HistoryCheck::find_due_state(context, &self.replica).is_some() {
             self.history_check.get_or_insert_default().advance(context, &self.record, &self.replica);
             self.replica.has_status_change |= self.has_no_source(context)
@@ -462,6 +472,7 @@ impl Volume {
         let is_converting = self.conversion.handle_tick(&self.record);
         self.with_target(context, Target::handle_tick).unwrap_or(false)
             || is_converting
+            || self.snapshot_repair.has_work()
             || self.replica.has_pending_replies()
             || self.handoff_deadline.is_some()
             || self.history_check.is_some()

@@ -23,6 +23,7 @@ fn create_append(length: usize) -> Request {
 
 fn create_requests() -> Vec<Request> {
     let skip = SessionRequest::Skip {
+        snapshots: Default::default(),
         lineage: voldrain_storage::Lineage { epoch_ends: vec![POSITION] },
         to: POSITION,
         delta_start: Some(POSITION),
@@ -49,6 +50,7 @@ fn create_requests() -> Vec<Request> {
 
 fn create_replies() -> Vec<Reply> {
     let summary = LogSummary {
+        snapshots: Default::default(),
         lineage: voldrain_storage::Lineage { epoch_ends: vec![POSITION] },
         committed: POSITION,
         tail_positions: vec![POSITION],
@@ -76,6 +78,7 @@ fn create_replies() -> Vec<Reply> {
         Reply::Scan {
             tag: 1,
             result: Some(ScanReply {
+                snapshots: Default::default(),
                 result,
                 covered_through: SequenceNumber(1),
                 committed: None,

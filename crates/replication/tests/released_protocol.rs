@@ -33,6 +33,7 @@ fn build_requests() -> Vec<Request> {
         SessionRequest::Open(OpenMode::ResumeAt(build_position(10))),
         SessionRequest::Resume { keep_through: SequenceNumber(11), complete_at: SequenceNumber(12) },
         SessionRequest::Skip {
+            snapshots: Default::default(),
             to: build_position(13),
             delta_start: Some(build_position(14)),
             known_committed: vec![build_position(15)],
@@ -67,6 +68,7 @@ fn build_requests() -> Vec<Request> {
 
 fn build_replies() -> Vec<Reply> {
     let summaries = [0, 1, 2].map(|flag_index| LogSummary {
+        snapshots: Default::default(),
         committed: build_position(10),
         tail_positions: vec![build_position(11)],
         tail_entries: vec![build_entries()[flag_index].clone()],
@@ -97,6 +99,7 @@ fn build_replies() -> Vec<Reply> {
     let extents =
         contents.map(|content| Extent { blocks: 15..16, stamp: SequenceNumber(17), content }).into();
     let scan = ScanReply {
+        snapshots: Default::default(),
         source_positions: Vec::new(),
         result: ScanResult { extents, next_block: 18, ..ScanResult::default() },
         covered_through: SequenceNumber(19),

@@ -68,6 +68,9 @@ pub fn run_catch_up_faults(settings: Settings) -> Result<Coverage, Failure> {
         world.finish_recovery()?;
         world.overwrite_destroyed_blocks()?;
         world.check_recovery()?;
+        if settings.snapshot_interval.is_some() && !world.environment.monitor.allows_data_loss {
+            world.wait_for_intact_snapshots()?;
+        }
     }
     Ok(world.get_coverage())
 }

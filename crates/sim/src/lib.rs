@@ -27,6 +27,7 @@ mod restore_faults;
 mod retirement;
 mod scenario;
 mod settings;
+mod snapshots;
 mod stalls;
 mod store_rollback;
 mod world;

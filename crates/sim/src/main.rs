@@ -45,6 +45,9 @@ struct Arguments {
     /// Let every volume allow demotion.
     #[arg(long)]
     demotion: bool,
+    /// Also create and delete snapshots, and check them on every replica.
+    #[arg(long)]
+    snapshots: bool,
     /// Swap disks and issue recovery commands at random. Odd seeds accept the loss of data.
     #[arg(long, group = "scenario")]
     recovery_commands: bool,
@@ -89,6 +92,7 @@ fn main() -> ExitCode {
         run(Settings {
             rebuilds_store: arguments.rebuilds,
             allows_demotion: arguments.demotion,
+            snapshot_interval: arguments.snapshots.then_some(std::time::Duration::from_millis(300)),
             ..Settings::from_seed(seed)
         })
     };

@@ -47,6 +47,10 @@ pub struct Coverage {
     pub returned_write_count: u64,
     /// Writes that were acknowledged while a required member had not logged them.
     pub early_write_count: u64,
+    pub snapshot_change_count: u64,
+    pub failed_snapshot_change_count: u64,
+    pub compared_snapshot_block_count: u64,
+    pub corrupt_snapshot_block_count: u64,
 }
 
 impl std::ops::AddAssign for Coverage {
@@ -75,6 +79,10 @@ impl std::ops::AddAssign for Coverage {
         self.converted_delta_count += other.converted_delta_count;
         self.compared_replica_count += other.compared_replica_count;
         self.diverged_replica_count += other.diverged_replica_count;
+        self.snapshot_change_count += other.snapshot_change_count;
+        self.failed_snapshot_change_count += other.failed_snapshot_change_count;
+        self.compared_snapshot_block_count += other.compared_snapshot_block_count;
+        self.corrupt_snapshot_block_count += other.corrupt_snapshot_block_count;
         self.returned_write_count += other.returned_write_count;
         self.early_write_count += other.early_write_count;
     }
@@ -104,6 +112,7 @@ pub struct Monitor {
     min_copy_counts: BTreeMap<(VolumeId, Epoch), u8>,
     /// The blocks, with their volumes, that an accepted loss has left without an intact copy.
     pub destroyed_blocks: BTreeMap<(Uuid, u64), crate::destroyed_blocks::DestroyedBlock>,
+    pub log_history: crate::snapshots::LogHistory,
     pub max_latency: Duration,
     pub failed_request_count: u64,
     violation: Option<String>,

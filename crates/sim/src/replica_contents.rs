@@ -21,10 +21,19 @@ pub(crate) fn scan_replica(
     record: &VolumeRecord,
     replica: ReplicaId,
 ) -> Option<Vec<Extent>> {
+    scan_replica_in_mode(store, record, replica, ScanMode::Contents)
+}
+
+pub(crate) fn scan_replica_in_mode(
+    store: &mut Store,
+    record: &VolumeRecord,
+    replica: ReplicaId,
+    mode: ScanMode,
+) -> Option<Vec<Extent>> {
     let mut extents = Vec::new();
     let (mut next_block, end) = (0, record.size_bytes / BLOCK_SIZE as u64);
     while next_block < end {
-        store.start_scan(0, replica, next_block..end, ScanMode::Contents, 1 << 20, Urgency::Normal);
+        store.start_scan(0, replica, next_block..end, mode, 1 << 20, Urgency::Normal);
         store.run_requests();
         let result = std::iter::from_fn(|| store.poll_event()).find_map(|event| match event {
             StoreEvent::ScanFinished { result, .. } => Some(result),
@@ -89,6 +98,9 @@ impl World {
     /// Requires the in-sync replicas on the running nodes to be identical, as far as their logs are committed.
     pub fn compare_replica_contents(&mut self) -> Result<(), Failure> {
         let mut stores = self.open_store_copies();
+        if self.environment.settings.snapshot_interval.is_some() {
+            self.check_snapshots(&mut stores)?;
+        }
         for record in self.environment.monitor.records.clone().into_values() {
             let mut replicas = Vec::new();
             for member in record.members.iter().filter(|member| member.role == Role::InSync) {

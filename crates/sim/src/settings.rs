@@ -32,6 +32,8 @@ pub struct Settings {
     /// A store that would be restored from a backup is deleted and rebuilt instead.
     pub rebuilds_store: bool,
     pub allows_demotion: bool,
+    /// The mean interval between random creations and deletions of snapshots.
+    pub snapshot_interval: Option<Duration>,
     pub removed_safeguard: Option<Safeguard>,
     pub removed_rollback_safeguard: Option<RollbackSafeguard>,
 }
@@ -60,6 +62,7 @@ impl Settings {
             window_entry_count: if random.random_bool(0.3) { 4 } else { 512 },
             rebuilds_store: false,
             allows_demotion: false,
+            snapshot_interval: None,
             removed_safeguard: None,
             removed_rollback_safeguard: None,
         }

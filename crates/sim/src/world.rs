@@ -56,6 +56,8 @@ pub struct World {
     pub(crate) disk_copies: BTreeMap<usize, NodeDisk>,
     pub(crate) unmounted_disks: BTreeMap<usize, Vec<NodeDisk>>,
     pub(crate) next_disk_check: Timestamp,
+    pub(crate) next_snapshot_change: Timestamp,
+    pub(crate) snapshot_commands: Vec<CommandId>,
     schedules: BTreeMap<Machine, Schedule>,
     pub(crate) command_count: u64,
     /// Whether the random commands include `recover volume`.
@@ -107,6 +109,8 @@ impl World {
             disk_copies: BTreeMap::new(),
             unmounted_disks: BTreeMap::new(),
             next_disk_check: Timestamp::ZERO,
+            next_snapshot_change: Timestamp::ZERO,
+            snapshot_commands: Vec::new(),
             schedules: BTreeMap::new(),
             command_count: 0,
             allows_recovery: true,
@@ -141,6 +145,8 @@ impl World {
 
     pub fn get_coverage(&self) -> Coverage {
         let mut coverage = self.environment.monitor.coverage;
+        (coverage.snapshot_change_count, coverage.failed_snapshot_change_count) =
+            self.count_snapshot_results();
         for statistics in self
             .nodes
             .values()
@@ -187,6 +193,7 @@ impl World {
             self.observe_retirements();
             self.observe_lost_logs(false);
             self.accept_approved_disks();
+            self.submit_random_snapshot_change();
             if let Some(violation) = self.environment.monitor.find_violation() {
                 return Err(self.build_failure(true, violation));
             } else if step_count > MAX_STEPS_PER_INSTANT {

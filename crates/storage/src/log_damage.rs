@@ -3,13 +3,13 @@
 //! A hole may have held records of any replica. A replica is unaffected if its next entry continues its
 //! log. Every other one gets `has_lost_records`, and keeps its later writes behind a gap, so that
 //! replication copies only what the hole held. If the hole's last entries are not known to be committed, placeholders take
-//! their positions in the tail instead.
+//! their positions in the tail instead. `RecentSnapshots` supplies the snapshots that the hole created or deleted.
 
 use std::collections::BTreeMap;
 
 use voldrain_types::{Position, ReplicaId, SequenceNumber};
 
-use crate::{Entry, Lineage, Operation, Record, ReplicaState};
+use crate::{Entry, Lineage, Operation, RecentSnapshots, Record, ReplicaState};
 
 enum Progress {
     /// No entry has followed the hole. `had_lost_records` is the replica's state before the hole.
@@ -25,6 +25,8 @@ pub struct LogDamage {
     /// The cause of the first hole.
     pub reason: Option<String>,
     replicas: BTreeMap<ReplicaId, Progress>,
+    /// The latest value after a hole, until the replica's log continues.
+    recent_snapshots: BTreeMap<ReplicaId, RecentSnapshots>,
 }
 
 impl LogDamage {
@@ -48,6 +50,14 @@ impl LogDamage {
     /// Forgets a replica that is deleted.
     pub fn remove_replica(&mut self, replica: ReplicaId) {
         self.replicas.remove(&replica);
+        self.recent_snapshots.remove(&replica);
+    }
+
+    /// Takes the snapshots that `replica` had before its next record.
+    pub fn set_recent_snapshots(&mut self, replica: ReplicaId, snapshots: RecentSnapshots) {
+        if self.replicas.get(&replica).is_some_and(|progress| !matches!(progress, Progress::Reconnected)) {
+            self.recent_snapshots.insert(replica, snapshots);
+        }
     }
 
     /// Returns the records to apply to `state` in place of `record`.
@@ -58,12 +68,17 @@ impl LogDamage {
         record: Record,
     ) -> Vec<Record> {
         let Some(progress) = self.replicas.get_mut(&replica) else { return vec![record] };
-        match (&mut *progress, record) {
+        let recent = self.recent_snapshots.get(&replica);
+        let records = match (&mut *progress, record) {
             (
                 _,
                 record
                 @ (Record::Fence(_) | Record::SetComparisonEpoch(Some(_)) | Record::ReleaseSnapshot(_)),
             ) => vec![record],
+            // A copy would free the version that it replaces, which a snapshot of the hole may need.
+            (_, Record::Install { .. } | Record::InstallOlderVersions { .. }) if recent.is_some() => {
+                Vec::new()
+            }
             (_, Record::InstallOlderVersions { versions, .. }) => {
                 vec![Record::InstallOlderVersions { versions, repaired_blocks: 0..0 }]
             }
@@ -91,18 +106,22 @@ impl LogDamage {
             }
             (Progress::Disconnected { entries, .. }, Record::Append { entry, committed }) => {
                 entries.push(entry);
-                progress.reconnect(state, committed)
+                progress.reconnect(state, committed, recent)
             }
             (Progress::Unknown { .. }, Record::Append { entry, committed }) => {
                 *progress = Progress::Disconnected { entries: vec![entry], committed };
-                progress.reconnect(state, committed)
+                progress.reconnect(state, committed, recent)
             }
-            (_, Record::Commit(committed)) => progress.reconnect(state, committed),
+            (_, Record::Commit(committed)) => progress.reconnect(state, committed, recent),
             (_, Record::Truncate(_) | Record::Skip { .. }) => {
                 *progress = Progress::Unknown { had_lost_records: true };
                 Vec::new()
             }
+        };
+        if self.replicas.get(&replica).is_none_or(|progress| matches!(progress, Progress::Reconnected)) {
+            self.recent_snapshots.remove(&replica);
         }
+        records
     }
 
     /// Returns the records that keep the entries which are still disconnected at the end of the log, for a salvage.
@@ -122,13 +141,22 @@ impl LogDamage {
         if committed <= last.sequence {
             return entries.map(|entry| Record::Append { entry, committed }).collect();
         }
-        Progress::Disconnected { entries: entries.collect(), committed }.reconnect(state, committed)
+        Progress::Disconnected { entries: entries.collect(), committed }.reconnect(
+            state,
+            committed,
+            self.recent_snapshots.get(&replica),
+        )
     }
 }
 
 impl Progress {
     /// Continues the log at the first entry after the hole, if `committed` includes the position that it skips to.
-    fn reconnect(&mut self, state: &ReplicaState, committed: SequenceNumber) -> Vec<Record> {
+    fn reconnect(
+        &mut self,
+        state: &ReplicaState,
+        committed: SequenceNumber,
+        recent: Option<&RecentSnapshots>,
+    ) -> Vec<Record> {
         let Self::Disconnected { entries, committed: max_committed } = self else { return Vec::new() };
         *max_committed = committed.max(*max_committed);
         let Entry { position, operation } = &entries[0];
@@ -145,15 +173,27 @@ impl Progress {
         let later_entries = entries.drain(..).filter(|entry| entry.position > to);
         let appends = later_entries.map(|entry| Record::Append { entry, committed });
         let proven = state.find_proven_sequence(to);
-        // The list lacks the changes of the hole, until the next skip from a target.
         let mut snapshots = state.snapshots.clone();
         let proven_entries = state.tail.iter().filter(|entry| Some(entry.position.sequence) <= proven);
         proven_entries.for_each(|entry| entry.update_snapshots(&mut snapshots));
+        let known_sequence = proven.unwrap_or(state.committed.sequence);
+        let created = recent.iter().flat_map(|recent| &recent.created);
+        snapshots.extend(
+            created
+                .filter(|snapshot| known_sequence < snapshot.sequence && snapshot.sequence <= to.sequence)
+                .cloned(),
+        );
+        // The deletion may follow `to`, so the snapshot stays in the list until a target has deleted it again.
+        let deleted = snapshots.iter().map(|snapshot| snapshot.sequence);
+        let deleted =
+            deleted.filter(|sequence| recent.is_some_and(|recent| !recent.retained.contains(sequence)));
+        let releases = Vec::from_iter(deleted.map(Record::ReleaseSnapshot));
         // The hole may have held whole epochs.
         let lineage =
             if to.epoch == state.committed.epoch { state.lineage.clone() } else { Lineage::default() };
         let skip = Record::Skip { to, delta_start: None, lineage, snapshots };
-        let records = proven.map(Record::Commit).into_iter().chain([skip]).chain(appends).collect();
+        let records =
+            proven.map(Record::Commit).into_iter().chain([skip]).chain(releases).chain(appends).collect();
         *self = Self::Reconnected;
         records
     }

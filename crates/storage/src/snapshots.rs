@@ -54,3 +54,13 @@ impl OlderVersions {
         self.lost_blocks.iter_mut().for_each(|blocks| blocks.end = blocks.end.min(end));
     }
 }
+
+/// A replica's snapshots at the end of its tail. After a change of them, log frames repeat this until a checkpoint covers
+/// it, so that a replay past a lost frame does not free the versions of a snapshot that it has missed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RecentSnapshots {
+    /// Those that are neither deleted nor released.
+    pub retained: Vec<SequenceNumber>,
+    /// Those that the last checkpoint may lack.
+    pub created: Vec<Snapshot>,
+}

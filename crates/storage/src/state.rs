@@ -260,6 +260,13 @@ impl ReplicaState {
         sequences.filter(|sequence| !self.released_snapshots.contains(sequence))
     }
 
+    /// Returns the snapshots once the tail is committed.
+    pub fn list_tail_snapshots(&self) -> Vec<Snapshot> {
+        let mut snapshots = self.snapshots.clone();
+        self.tail.iter().for_each(|entry| entry.update_snapshots(&mut snapshots));
+        snapshots
+    }
+
     pub fn is_entry_intact(&self, sequence: SequenceNumber) -> bool {
         self.first_damaged_entry.is_none_or(|first| sequence < first)
     }

@@ -47,6 +47,10 @@ pub struct ScanResult {
 }
 
 impl ScanResult {
+    pub fn get_data_length(&self) -> usize {
+        self.extents.iter().chain(&self.older_versions.extents).map(Extent::get_data_length).sum()
+    }
+
     pub fn find_extent(&self, block: u64) -> Option<&Extent> {
         let index = self.extents.partition_point(|extent| extent.blocks.end <= block);
         self.extents.get(index).filter(|extent| extent.blocks.contains(&block))

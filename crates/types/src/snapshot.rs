@@ -19,3 +19,33 @@ pub struct Snapshot {
     /// The size of the volume at that time.
     pub size_bytes: u64,
 }
+
+/// What the leader asks of a volume's target. Repeating it changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SnapshotChange {
+    Create { uuid: Uuid, name: String, created_at_ms: u64 },
+    Delete { name: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SnapshotOutcome {
+    /// The change is committed, and the target's latest `TargetStatus` shows it.
+    Committed { existed: bool },
+    /// The volume has `MAX_SNAPSHOT_COUNT` other snapshots.
+    LimitExceeded,
+    /// The target cannot log the change now, or has stopped before its commit. The change may still take effect.
+    Unavailable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotStatus {
+    pub snapshot: Snapshot,
+    /// A recent value of `ReplicaStore::get_snapshot_bytes` on the target's node.
+    pub used_bytes: u64,
+}
+
+/// A volume's committed snapshots, ascending.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SnapshotList {
+    pub snapshots: Vec<SnapshotStatus>,
+}

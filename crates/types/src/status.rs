@@ -101,6 +101,8 @@ pub struct TargetStatus {
     pub is_stalled: bool,
     /// The members that a restore or a salvage cannot use, because they may belong to an abandoned history.
     pub unproven_replicas: Vec<ReplicaId>,
+    /// `None` until this epoch has committed an entry.
+    pub snapshots: Option<std::sync::Arc<crate::SnapshotList>>,
     /// In `TargetPhase::Restoring`: the target's replica is not required, and members supply the blocks that it lacks. So
     /// the target serves once `min_copies` other members are ready, even if all of them are deltas.
     pub can_fetch_blocks: bool,
@@ -243,6 +245,8 @@ pub struct VerifyReport {
     /// Those of the mismatched blocks whose copy on the target may be misplaced, because it has the checksum of release
     /// 0.2.0 and no other replica confirms it. Each is queued for repair.
     pub disputed_block_count: u64,
+    /// No compared replica has a block with the checksum of release 0.2.0. Releases before 0.5.0 report false.
+    pub has_strong_checksums: bool,
     /// The lowest block index that is mismatched or corrupt.
     pub first_bad_block: Option<u64>,
 }

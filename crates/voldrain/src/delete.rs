@@ -1,4 +1,4 @@
-//! `delete`: volumes, hosts, their conflicts, orphans and nodes.
+//! `delete`: volumes, snapshots, hosts, their conflicts, orphans and nodes.
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
@@ -18,11 +18,17 @@ pub enum DeleteCommand {
     /// Delete a detached volume and all its data
     Volume {
         name: String,
-        /// Also delete a volume that is attached. Its hosts get I/O errors
+        /// Also delete a volume that has snapshots, or is attached. Its hosts get I/O errors
         #[arg(long)]
         force: bool,
         #[command(flatten)]
         wait: WaitOptions,
+    },
+    /// Delete a snapshot. Its space is freed in the background
+    #[command(after_help = "Example:\n  voldrain delete snapshot db-1@before-migration")]
+    Snapshot {
+        #[arg(value_name = "VOLUME@NAME", value_parser = parse_snapshot_reference)]
+        name: String,
     },
     /// Delete the record of a host that has no volume. Its next attach gets a new subsystem NQN
     #[command(after_help = "Examples:\n  voldrain delete host NQN\n  voldrain delete host --unused")]
@@ -73,6 +79,10 @@ pub enum DeleteCommand {
     },
 }
 
+fn parse_snapshot_reference(text: &str) -> Result<String, String> {
+    voldrain_api::split_snapshot_reference(text).map(|_| text.to_owned())
+}
+
 impl DeleteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
@@ -86,6 +96,7 @@ impl DeleteCommand {
                 }
                 ("volume", deletion, name)
             }
+            Self::Snapshot { name } => ("snapshot", client.delete_snapshot(&name).await?, name),
             Self::Host { nqn: Some(nqn), force, .. } => {
                 ("host", client.delete_host(&nqn, &DeleteHostQuery { force }).await?, nqn)
             }

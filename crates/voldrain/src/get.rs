@@ -7,8 +7,8 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 use voldrain_api::{
-    Client, ClientError, Event, EventQuery, HostQuery, NodeQuery, NodeState, Orphan, OrphanQuery,
-    VolumeHealth, VolumeQuery,
+    Client, ClientError, Event, EventQuery, HostQuery, NodeQuery, NodeState, Orphan, OrphanQuery, Snapshot,
+    SnapshotQuery, VolumeHealth, VolumeQuery,
 };
 
 use crate::context::{Context, parse_past_time};
@@ -76,6 +76,15 @@ pub enum GetCommand {
         /// creating, healthy, degraded or unavailable
         #[arg(long, conflicts_with = "names")]
         health: Option<VolumeHealth>,
+    },
+    /// Snapshots by volume, oldest first
+    #[command(alias = "snapshot")]
+    Snapshots {
+        #[command(flatten)]
+        options: ListOptions,
+        /// Only those of this volume
+        #[arg(long)]
+        volume: Option<String>,
     },
     /// Drains by node, with every volume that blocks them
     #[command(alias = "drain")]
@@ -170,6 +179,17 @@ impl GetCommand {
                     names => look_up_each(names, |name| client.get_volume(name)).await,
                 };
                 options.print_listing(output, list_rows).await
+            }
+            Self::Snapshots { options, volume } => {
+                let query = SnapshotQuery { volume, ..SnapshotQuery::default() };
+                let is_selected = |snapshot: &Snapshot| {
+                    let names = [snapshot.name.clone(), format!("{}@{}", snapshot.volume, snapshot.name)];
+                    options.names.is_empty() || names.iter().any(|name| options.names.contains(name))
+                };
+                let list_rows = async || {
+                    Ok(client.list_snapshots(&query).await?.into_iter().filter(is_selected).collect())
+                };
+                options.print_listing::<Snapshot>(output, list_rows).await
             }
             Self::Drains(options) => {
                 let list_rows = async || match &options.names[..] {

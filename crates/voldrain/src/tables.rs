@@ -63,6 +63,14 @@ define_table!(Volume, |volume| {
     "HOSTS" => volume.attachments.len(),
 });
 
+define_table!(voldrain_api::Snapshot, |snapshot| {
+    "VOLUME" => snapshot.volume,
+    "NAME" => snapshot.name,
+    "CREATED" => format_time(snapshot.created_at_ms),
+    "SIZE" => format_size(snapshot.size_bytes),
+    "USED" => format_size(snapshot.used_bytes),
+});
+
 define_table!(Replica, |replica| {
     "NODE" => replica.node,
     "ROLE" => format_role(replica.role),

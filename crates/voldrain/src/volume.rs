@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use voldrain_api::{
     ApplyRequest, AttachRequest, Client, Condition, DetachRequest, ErrorKind, GrowRequest, MoveRequest,
-    SetVolumeRequest, Size, UpdateScope, Volume, VolumeSpec,
+    SetVolumeRequest, Size, SnapshotRequest, UpdateScope, Volume, VolumeSpec,
 };
 
 use crate::context::{Context, WaitOptions, parse_size};
@@ -26,7 +26,7 @@ Example manifest. Only name and size are required:
 
 #[derive(clap::Subcommand)]
 pub enum VolumeCommand {
-    /// Create a volume
+    /// Create a volume or a snapshot
     #[command(subcommand)]
     Create(CreateCommand),
     /// Create, grow and attach the volumes of a YAML or JSON manifest
@@ -106,6 +106,13 @@ pub enum CreateCommand {
         spec: SpecArguments,
         #[command(flatten)]
         wait: WaitOptions,
+    },
+    /// Keep a volume's present contents, without pausing it
+    #[command(after_help = "Example:\n  voldrain create snapshot before-migration --volume db-1")]
+    Snapshot {
+        name: String,
+        #[arg(long)]
+        volume: String,
     },
 }
 
@@ -223,6 +230,9 @@ impl VolumeCommand {
                 );
                 let volume = client.create_volume(&spec).await?;
                 print_ready_volume(context, client, &wait, &volume.name).await
+            }
+            Self::Create(CreateCommand::Snapshot { name, volume }) => {
+                context.output.print_row(&client.create_snapshot(&SnapshotRequest { name, volume }).await?)
             }
             Self::Grow { volume, size, wait } => {
                 client.grow_volume(&volume, &GrowRequest { size }).await?;

@@ -188,6 +188,26 @@ impl Client {
         self.call_route(Method::POST, &["volumes", name, "verify"], |request| request).await
     }
 
+    /// Returns once the snapshot is committed.
+    pub async fn create_snapshot(&self, request: &SnapshotRequest) -> Result<Snapshot> {
+        self.post_json(&["snapshots"], request).await
+    }
+
+    pub async fn list_snapshots(&self, query: &SnapshotQuery) -> Result<Vec<Snapshot>> {
+        let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
+        self.list_all_pages("snapshots", |after| SnapshotQuery {
+            after: after.or(query.after.clone()),
+            limit,
+            ..query.clone()
+        })
+        .await
+    }
+
+    /// `reference` is `VOLUME@NAME`.
+    pub async fn delete_snapshot(&self, reference: &str) -> Result<Deletion> {
+        self.call_route(Method::DELETE, &["snapshots", reference], |request| request).await
+    }
+
     pub async fn recover_volume(&self, name: &str, request: &RecoverRequest) -> Result<Volume> {
         self.post_json(&["volumes", name, "recover"], request).await
     }

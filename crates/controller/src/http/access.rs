@@ -108,9 +108,12 @@ fn classify_request(method: &Method, path: &str) -> Permission {
         ("POST", ["v1", "rebalance-replicas" | "background"] | ["v1", "volumes", _, "move-replica"]) => {
             Permission::Maintenance
         }
-        ("POST", ["v1", "volumes" | "apply"] | ["v1", "volumes", _, "grow" | "attach" | "detach"])
+        (
+            "POST",
+            ["v1", "volumes" | "apply" | "snapshots"] | ["v1", "volumes", _, "grow" | "attach" | "detach"],
+        )
         | ("POST", ["v1", "volumes", _, "start-transfer" | "end-transfer"])
-        | ("DELETE", ["v1", "volumes", _]) => Permission::Volumes,
+        | ("DELETE", ["v1", "volumes" | "snapshots", _]) => Permission::Volumes,
         _ => Permission::Admin,
     }
 }

@@ -11,6 +11,7 @@ mod nodes;
 mod paging;
 mod placement;
 mod reports;
+mod snapshots;
 mod transfers;
 mod volumes;
 mod web;
@@ -71,6 +72,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
         .merge(disks::build_router())
         .merge(volumes::build_router())
         .merge(transfers::build_router())
+        .merge(snapshots::build_router())
         .merge(placement::build_router())
         .merge(activity::build_router())
         .merge(reports::build_router())

@@ -166,6 +166,17 @@ pub struct LogRecord {
     pub runs: Vec<Span>,
     #[prost(oneof = "Action", tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 90, 220, 221, 222")]
     pub action: Option<Action>,
+    /// The replica's snapshots before this record, if they have changed recently.
+    #[prost(message, optional, boxed, tag = "230")]
+    pub recent_snapshots: Option<Box<RecentSnapshots>>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct RecentSnapshots {
+    #[prost(uint64, repeated, tag = "1")]
+    pub retained: Vec<u64>,
+    #[prost(message, repeated, tag = "2")]
+    pub created: Vec<Snapshot>,
 }
 
 #[derive(Clone, PartialEq, Oneof)]

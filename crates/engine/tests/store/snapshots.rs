@@ -5,7 +5,7 @@ use std::time::Duration;
 use voldrain_disk_io::{AccessKind, Fault, MemoryDisk};
 use voldrain_engine::{FileLocation, Store};
 use voldrain_storage::*;
-use voldrain_types::{MAX_SNAPSHOT_COUNT, SequenceNumber, Timestamp, VolumeId};
+use voldrain_types::{Epoch, MAX_SNAPSHOT_COUNT, Position, SequenceNumber, Timestamp, VolumeId};
 
 use crate::model::{Value, find_version};
 use crate::space::{build_config, commit_durably, write_sequentially};
@@ -297,4 +297,68 @@ fn lost_container_of_a_snapshot_damages_its_replica() {
     stop_store(store);
     disk.open_root().remove_file(&file_name).unwrap();
     assert!(open_store(&disk).is_damaged(REPLICA));
+}
+
+/// Applies each of `frames` in a log frame of its own after a checkpoint, and loses the first of them.
+fn reopen_without_first_frame(disk: &MemoryDisk, mut store: Store, frames: &[&dyn Fn(&mut Store)]) -> Store {
+    for write_frame in frames {
+        write_frame(&mut store);
+        store.run_requests();
+    }
+    drop(store);
+    // After the first checkpoint, the second file starts with an empty frame.
+    overwrite_file(disk, "journal-1", 4096 + 30, &[0xff; 4]);
+    let store = try_open_with(disk, build_config()).unwrap();
+    assert!(store.get_state(REPLICA).unwrap().has_lost_records);
+    store
+}
+
+#[test]
+fn replay_keeps_a_snapshot_whose_creation_is_in_a_corrupt_log_frame() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    commit_write(&mut store, REPLICA, 0, 7);
+    write_checkpoint(&mut store);
+    let mut store = reopen_without_first_frame(
+        &disk,
+        store,
+        &[&|store| _ = create_snapshot(store), &|store| _ = commit_write(store, REPLICA, 0, 8)],
+    );
+    assert_eq!(store.get_state(REPLICA).unwrap().snapshots, [build_snapshot(SequenceNumber(2))]);
+    assert_eq!(read_snapshot_block(&mut store, SequenceNumber(2), 0), Value::Pattern(7));
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(8, 1)));
+}
+
+#[test]
+fn replay_releases_a_snapshot_whose_deletion_is_in_a_corrupt_log_frame() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    commit_write(&mut store, REPLICA, 0, 7);
+    let snapshot = create_snapshot(&mut store);
+    write_checkpoint(&mut store);
+    let delete_snapshot =
+        |store: &mut Store| _ = commit_operation(store, REPLICA, Operation::DeleteSnapshot(snapshot));
+    let store = reopen_without_first_frame(
+        &disk,
+        store,
+        &[&delete_snapshot, &|store| _ = commit_write(store, REPLICA, 0, 8)],
+    );
+    assert_eq!(store.get_state(REPLICA).unwrap().released_snapshots, [snapshot]);
+}
+
+#[test]
+fn replay_drops_the_copies_after_a_lost_skip_that_named_a_snapshot() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    commit_write(&mut store, REPLICA, 0, 7);
+    write_checkpoint(&mut store);
+    let skip_to_snapshot = |store: &mut Store| {
+        let to = Position { epoch: Epoch(1), sequence: SequenceNumber(9) };
+        let snapshots = vec![build_snapshot(SequenceNumber(5))];
+        store.submit_record(
+            REPLICA,
+            Record::Skip { to, delta_start: None, lineage: Lineage::default(), snapshots },
+        );
+    };
+    let install_copy =
+        |store: &mut Store| _ = install_extent(store, 0..1, 8, ExtentContent::Data(build_data(8, 1)));
+    let mut store = reopen_without_first_frame(&disk, store, &[&skip_to_snapshot, &install_copy]);
+    assert_eq!(read_blocks(&mut store, REPLICA, 0..1), Ok(build_data(7, 1)));
 }

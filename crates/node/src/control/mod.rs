@@ -229,7 +229,9 @@ fn send_to_shards(node: &Node, command: ShardCommand) {
         }
         ShardCommand::Update(update) => node.view.send_modify(|view| view.apply_update(update)),
         ShardCommand::RenewLease { .. } | ShardCommand::EndUnassignedAssociation(_) => {}
-        ShardCommand::Verify { volume, .. } | ShardCommand::Demotion(DemotionVerdict { volume, .. }) => {
+        ShardCommand::Verify { volume, .. }
+        | ShardCommand::Demotion(DemotionVerdict { volume, .. })
+        | ShardCommand::ChangeSnapshots { volume, .. } => {
             return node.shards.get_volume_shard(*volume).send(ShardMessage::Command(command));
         }
     }

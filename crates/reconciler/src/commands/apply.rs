@@ -378,7 +378,9 @@ fn create_volume(
     };
     cluster.insert_volume(record, Priority::Command);
     let time_ms = cluster.get_unix_time_ms();
-    cluster.update_volume_intent(id, Priority::Command, |stored| stored.verified_at_ms = time_ms);
+    cluster.update_volume_intent(id, Priority::Command, |stored| {
+        (stored.verified_at_ms, stored.has_strong_checksums) = (time_ms, true)
+    });
     let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), locations.len());
     cluster.log_event("create", Some(actor), None, Some(id), message);
     id

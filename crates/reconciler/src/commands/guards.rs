@@ -95,6 +95,8 @@ pub fn check_records_confirmed(
             request.volumes.iter().try_for_each(|spec| check_volume_confirmed(cluster, &spec.name))
         }
         Command::DeleteVolume { volume, force: false }
+        | Command::CreateSnapshot(voldrain_api::SnapshotRequest { volume, .. })
+        | Command::DeleteSnapshot { volume, .. }
         | Command::Grow { volume, .. }
         | Command::Attach { volume, .. }
         | Command::Detach { volume, .. }

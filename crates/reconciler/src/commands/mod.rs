@@ -7,6 +7,7 @@ mod nodes;
 mod rate_limits;
 mod recover;
 mod replicas;
+mod snapshots;
 mod verify;
 mod volumes;
 mod writers;
@@ -36,7 +37,7 @@ const MAX_PENDING_COMMANDS: usize = 1024;
 #[derive(Clone, Debug)]
 pub enum Command {
     Apply(api::ApplyRequest),
-    /// With `force`, also if it is attached.
+    /// With `force`, also if it is attached or has snapshots.
     DeleteVolume {
         volume: String,
         force: bool,
@@ -73,6 +74,11 @@ pub enum Command {
     },
     Verify {
         volume: String,
+    },
+    CreateSnapshot(api::SnapshotRequest),
+    DeleteSnapshot {
+        volume: String,
+        name: String,
     },
     SetHostSecret(api::HostSecretRequest),
     /// With `force`, also if it has a secret.
@@ -152,6 +158,7 @@ pub enum Reply {
     Deleted(api::Deletion),
     Volume(Box<api::Volume>),
     Verified(api::Verification),
+    Snapshot(api::Snapshot),
     Host(api::Host),
     Nodes(Vec<api::Node>),
     Drains(Vec<api::Drain>),
@@ -204,6 +211,7 @@ pub(crate) struct PendingCommands {
     /// The pending commands for which `Command::needs_record_holder` is true.
     holder_commands: BTreeSet<CommandId>,
     pub verifications: verify::Verifications,
+    pub snapshots: snapshots::SnapshotCommands,
 }
 
 impl PendingCommands {
@@ -244,6 +252,7 @@ impl Reconciler {
         if self.commands.uncommitted.len()
             + self.commands.unsaved.len()
             + self.commands.verifications.count_pending()
+            + self.commands.snapshots.count_pending()
             >= MAX_PENDING_COMMANDS
         {
             let message = format!("{MAX_PENDING_COMMANDS} commands are pending already; try again later");
@@ -263,7 +272,19 @@ impl Reconciler {
         check_records_witnessed(cluster, &command)?;
         let accepted = match command {
             Command::Apply(request) => apply_volumes(cluster, actor, &request),
-            Command::DeleteVolume { volume, force } => delete_volume(cluster, actor, &volume, force),
+            Command::DeleteVolume { volume, force } => {
+                if !force {
+                    self.commands.snapshots.check_no_snapshots(cluster, &volume)?;
+                }
+                delete_volume(cluster, actor, &volume, force)
+            }
+            Command::CreateSnapshot(request) => {
+                return self.commands.snapshots.start_creation(cluster, id, actor, request).map(|()| None);
+            }
+            Command::DeleteSnapshot { volume, name } => {
+                let is_started = self.commands.snapshots.start_deletion(cluster, id, actor, &volume, name)?;
+                return Ok((!is_started).then(|| accept_deletion(cluster, false)));
+            }
             Command::Grow { volume, request } => grow_volume(cluster, actor, volume, &request),
             Command::Attach { volume, request } => attach_volume(cluster, actor, volume, request),
             Command::Detach { volume, request } => detach_volume(cluster, actor, volume, &request),

@@ -154,6 +154,9 @@ fn record_comparison(cluster: &mut ClusterState, pending: &PendingVerification, 
         let time_ms = cluster.get_unix_time_ms();
         cluster.update_volume_intent(id, Priority::Planned, |stored| {
             (stored.verified_at_ms, stored.mismatched_block_count) = (time_ms, mismatched_block_count);
+            // An unreadable block may have either checksum.
+            stored.has_strong_checksums |=
+                is_complete && corrupt_block_count == 0 && report.has_strong_checksums;
         });
     }
     if mismatched_block_count + corrupt_block_count > 0 {

@@ -61,6 +61,8 @@ impl FailureHistory {
 pub(crate) struct VolumeObservation {
     /// The latest report of a target, possibly of an earlier epoch or membership version.
     pub status: Option<TargetStatus>,
+    /// The latest list that a target has reported.
+    pub snapshots: Option<Vec<voldrain_types::SnapshotStatus>>,
     pub replicas: SmallVec<[ReplicaStatus; 3]>,
     /// `None` until a target has reported to this leader. It outlives that target's epoch, run and stream.
     pub lag: Option<super::lagging::ReportedLag>,

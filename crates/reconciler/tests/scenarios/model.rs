@@ -154,6 +154,7 @@ pub struct Model {
     pub events: Vec<api::Event>,
     pub verify_requests: Vec<(StreamId, u64)>,
     pub demotion_verdicts: Vec<voldrain_types::DemotionVerdict>,
+    pub snapshot_request_count: usize,
     pub results: BTreeMap<CommandId, Result<Reply, ApiError>>,
     in_flight: Option<(Transaction, Timestamp)>,
     indexes: BTreeMap<NodeId, usize>,
@@ -191,6 +192,7 @@ impl Model {
             events: Vec::new(),
             verify_requests: Vec::new(),
             demotion_verdicts: Vec::new(),
+            snapshot_request_count: 0,
             results: BTreeMap::new(),
             in_flight: None,
             indexes: BTreeMap::new(),
@@ -418,6 +420,7 @@ impl Model {
                 return self.demotion_verdicts.extend(verdicts);
             }
             ControllerMessage::EndUnassignedAssociation { .. } => unreachable!("no model node reports one"),
+            ControllerMessage::ChangeSnapshots { .. } => return self.snapshot_request_count += 1,
             ControllerMessage::ShutdownPermitted => return node.is_shutdown_permitted = true,
             ControllerMessage::Verify { request_id, .. } => {
                 return self.verify_requests.push((stream, request_id));
@@ -665,6 +668,7 @@ impl Model {
             || (record.iter_required_members().all(|member| get_health(member) == MemberHealth::Ready)
                 && record.iter_required_members().count() >= record.min_copies.into());
         TargetStatus {
+            snapshots: None,
             committed: None,
             is_stalled: false,
             unproven_replicas: Vec::new(),

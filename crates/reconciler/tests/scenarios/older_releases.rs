@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use uuid::Uuid;
-use voldrain_reconciler::{Record, RecordKey};
-use voldrain_types::{DiskClaim, DiskId, DiskKey, FEATURE_LEVEL, FoundDisk, MIN_FEATURE_LEVEL};
+use voldrain_api as api;
+use voldrain_reconciler::{Command, Record, RecordKey};
+use voldrain_types::control::NodeMessage;
+use voldrain_types::{DiskClaim, DiskId, DiskKey, FEATURE_LEVEL, FoundDisk, MIN_FEATURE_LEVEL, VerifyReport};
 
 use crate::model::{Model, ModelNode, build_disk};
 use crate::operator::*;
@@ -145,4 +147,40 @@ fn unverified_volume_of_release_0_2_0_is_warned_of_until_the_nodes_are_upgraded(
         model.restart_node_with(index, |node| node.feature_level = None);
     }
     assert!(!has_warning(&model, "verify --all"));
+}
+
+#[test]
+fn volume_of_an_earlier_release_gets_no_snapshot_until_a_complete_verification_finds_no_weak_checksum() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    for bytes in model.store.values_mut() {
+        if let Ok(Record::Volume(mut volume)) = Record::decode(bytes) {
+            volume.has_strong_checksums = false;
+            *bytes = Record::Volume(volume).encode();
+        }
+    }
+    model.restart_controller();
+    model.run_for(Duration::from_secs(8));
+    let replicas = Vec::from_iter(model.nodes.iter().flat_map(|node| node.replicas.keys().copied()));
+    let request = api::SnapshotRequest { name: "snapshot".into(), volume: "volume".into() };
+    for (replica_count, corrupt_block_count, has_strong_checksums) in
+        [(3, 0, false), (2, 0, true), (3, 1, true), (3, 0, true)]
+    {
+        let error = model.execute(Command::CreateSnapshot(request.clone())).unwrap_err();
+        assert!(error.message.contains("voldrain verify volume"), "{error}");
+        model.submit(Command::Verify { volume: "volume".into() });
+        model.wait_until("a comparison", |model| !model.verify_requests.is_empty());
+        let (_, request_id) = model.verify_requests.pop().unwrap();
+        let compared_replicas = replicas[..replica_count].to_vec();
+        let report = VerifyReport {
+            compared_replicas,
+            corrupt_block_count,
+            has_strong_checksums,
+            ..Default::default()
+        };
+        model.send_message(0, NodeMessage::VerifyFinished { request_id, result: Ok(report) });
+        model.run_for(Duration::from_secs(1));
+    }
+    model.submit(Command::CreateSnapshot(request));
+    model.wait_until("the request to the target", |model| model.snapshot_request_count > 0);
 }

@@ -17,7 +17,7 @@ use self::history::SourceHistory;
 use self::task::PendingCopy;
 pub(crate) use self::task::{Task, is_repair_scan};
 use crate::context::Context;
-use crate::message::{ScanReply, ScanRequest};
+use crate::message::{ScanReply, ScanRequest, SourceSnapshots};
 use crate::replica::Replica;
 use crate::{LinkClass, Safeguard};
 
@@ -50,12 +50,13 @@ pub(crate) struct CopiedBlocks {
     /// What `result` covers of the gap of a `Task::FillGap`.
     pub progress: Option<Gap>,
     source: CopySource,
+    source_snapshots: SourceSnapshots,
 }
 
 impl CopiedBlocks {
     /// Stores the blocks and `self.progress` in the replica.
     pub fn install(self, env: &mut CopyEnv) -> LogIndex {
-        let Self { task, requested_blocks, result, progress, source, .. } = self;
+        let Self { task, requested_blocks, mut result, progress, source, source_snapshots, .. } = self;
         let statistics = &mut env.context.statistics;
         if task.is_repair() {
             statistics.repaired_block_count += result.next_block - requested_blocks.start;
@@ -63,6 +64,7 @@ impl CopiedBlocks {
             statistics.catch_up_bytes +=
                 result.extents.iter().map(Extent::get_data_length).sum::<usize>() as u64;
         }
+        env.replica.install_older_versions(env.context, &mut result, &source_snapshots);
         env.replica
             .submit(env.context, Record::Install { extents: result.extents, progress, source: Some(source) })
     }
@@ -210,6 +212,7 @@ impl BlockSource {
         if !source.positions.iter().all(|position| replica.may_copy_from(context, *position, is_required)) {
             return None;
         }
+        let source_snapshots = reply.snapshots.clone();
         let (result, progress) = request.accept_reply(&mut self.history, env.record, reply)?;
         let PendingCopy { task, max_bytes, .. } = *request;
         Some(CopiedBlocks {
@@ -219,6 +222,7 @@ impl BlockSource {
             result,
             progress,
             source,
+            source_snapshots,
         })
     }
 }

@@ -105,7 +105,7 @@ impl PendingCopy {
         record: &VolumeRecord,
         reply: ScanReply,
     ) -> Option<(ScanResult, Option<Gap>)> {
-        let ScanReply { mut result, mut covered_through, .. } = reply;
+        let ScanReply { mut result, mut covered_through, snapshots, .. } = reply;
         let block = self.blocks.start;
         let is_lacking = result.next_block == block && result.extents.is_empty();
         let corrupt_stamp = self.truncate_at_corrupt_block(sources, &mut result);
@@ -117,6 +117,14 @@ impl PendingCopy {
                     Some(stamp) if stamp > after.next() => {
                         // Older writes of the block are obsolete, so a delta may cover the rest of its gap.
                         result.next_block = block + 1;
+                        // A snapshot may need one that the source lacks.
+                        if snapshots
+                            .retained
+                            .iter()
+                            .any(|snapshot| (covered_through.next()..stamp).contains(snapshot))
+                        {
+                            result.older_versions.lost_blocks.push(block..block + 1);
+                        }
                         covered_through = SequenceNumber(stamp.0 - 1);
                     }
                     Some(stamp) if stamp > after => {

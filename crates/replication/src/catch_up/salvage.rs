@@ -164,9 +164,12 @@ impl CopyJob for Salvage {
 
     fn handle_reply(&mut self, env: &mut CopyEnv, _: u64, reply: Option<ScanReply>) -> Option<LogIndex> {
         self.pending_tag = None;
-        let result = reply?.result;
+        let ScanReply { mut result, snapshots, .. } = reply?;
         let is_usable = !self.awaits_own_page(env.record, env.replica.id, &result)
             && !self.needs_retry(env.context.now, &result);
-        is_usable.then(|| self.install_result(env.context, env.replica, result))
+        is_usable.then(|| {
+            env.replica.install_older_versions(env.context, &mut result, &snapshots);
+            self.install_result(env.context, env.replica, result)
+        })
     }
 }

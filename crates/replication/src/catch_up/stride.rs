@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use voldrain_storage::{Extent, ScanResult};
+use voldrain_storage::ScanResult;
 use voldrain_types::BLOCK_SIZE;
 
 /// The most by which one reply lengthens the ranges. Above the volume's last block they soon cover the rest.
@@ -36,7 +36,7 @@ impl Stride {
         if covered_count < block_count / 2 {
             return previous;
         }
-        let data_bytes = result.extents.iter().map(Extent::get_data_length).sum::<usize>().max(1);
+        let data_bytes = result.get_data_length().max(1);
         let filling_count =
             covered_count.saturating_mul(max_bytes.max(BLOCK_SIZE) as u64) / data_bytes as u64;
         Some(Self { block_count: filling_count.clamp(1, block_count.saturating_mul(MAX_GROWTH_FACTOR)) })
@@ -68,7 +68,7 @@ pub(super) fn find_unrequested_range(
 
 #[cfg(test)]
 mod tests {
-    use voldrain_storage::{ALL_BLOCKS, ExtentContent};
+    use voldrain_storage::{ALL_BLOCKS, Extent, ExtentContent};
     use voldrain_types::SequenceNumber;
 
     use super::*;

@@ -96,6 +96,7 @@ impl Replica {
                     covered_through: after,
                     committed: Some(committed),
                     source_positions: Vec::new(),
+                    snapshots: Default::default(),
                 };
                 context.send_reply(connection, Reply::Scan { tag: request_tag, result: Some(reply) });
             }

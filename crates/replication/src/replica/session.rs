@@ -10,6 +10,7 @@ use voldrain_storage::{LogIndex, Record, ReplicaState};
 use voldrain_types::{BLOCK_SIZE, Epoch, SequenceNumber, Timestamp};
 
 use super::Replica;
+use super::snapshots::summarize_snapshots;
 use crate::context::Context;
 use crate::flow::{CONTENTION_DURATION, Intensity};
 use crate::message::{LogSummary, OpenMode, Revocation, SessionId, SessionReply, SessionRequest};
@@ -117,6 +118,7 @@ impl Replica {
                 self.submit(context, Record::Truncate(if has_truncation { keep_through } else { last }));
                 self.start_accepting(context, keep_through, complete_at);
             }
+            SessionRequest::ReleaseSnapshot(sequence) => _ = self.release_snapshot(context, sequence),
             SessionRequest::MarkDiverged => self.mark_forked(context),
             // A target of release 0.3.0 leaves the comparison to the replica.
             SessionRequest::Skip { to, lineage, .. }
@@ -125,9 +127,14 @@ impl Replica {
             {
                 self.mark_forked(context);
             }
-            SessionRequest::Skip { to, delta_start, known_committed, complete_at, lineage }
-                if committed <= to.sequence =>
-            {
+            SessionRequest::Skip {
+                to,
+                delta_start,
+                known_committed,
+                complete_at,
+                lineage,
+                mut snapshots,
+            } if committed <= to.sequence => {
                 // The skip discards the tail, and no other member may have its damaged entries.
                 for known in
                     known_committed.into_iter().chain([to]).filter(|known| known.sequence <= to.sequence)
@@ -141,7 +148,10 @@ impl Replica {
                     self.require_comparison(context, Epoch::default());
                 }
                 let delta_start = delta_start.filter(|_| !self.is_full);
-                self.submit(context, Record::Skip { to, delta_start, lineage, snapshots: Vec::new() });
+                if !context.config.has_safeguard(Safeguard::SkippedSnapshots) {
+                    snapshots = self.get_state(context).map_or(snapshots, |state| state.snapshots.clone());
+                }
+                self.submit(context, Record::Skip { to, delta_start, lineage, snapshots });
                 if !context.config.has_safeguard(Safeguard::CatchUp) {
                     self.discard_gaps(context);
                 }
@@ -227,6 +237,7 @@ impl Replica {
             lineage: if is_resumed { Default::default() } else { state.lineage.clone() },
             needs_comparison: state.needs_comparison(),
             salvage_bounds: state.salvage_bounds,
+            snapshots: summarize_snapshots(state, is_resumed),
         }
     }
 
@@ -295,6 +306,16 @@ impl Replica {
             if !is_superseded {
                 send_reply(context, reply.body);
             }
+        }
+    }
+
+    /// Sends `body` to the target at once, if there is a session.
+    pub(super) fn send_notice(&self, context: &mut Context, body: SessionReply) {
+        if let Some(session) = &self.session {
+            context.send_reply(
+                session.connection,
+                Reply::Session { volume: self.volume, session: session.id, body },
+            );
         }
     }
 

@@ -165,6 +165,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                             covered_through: scan.covered_through,
                             committed: Some(state.committed),
                             source_positions: state.source_positions.clone(),
+                            snapshots: state.into(),
                         });
                     });
                     self.send_scan_reply(
@@ -182,8 +183,12 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                         }
                     });
                 }
-                // No entry creates a snapshot yet.
-                StoreEvent::SnapshotsDamaged { .. } => {}
+                StoreEvent::SnapshotsDamaged { volume, .. } => {
+                    self.with_volume(volume, |volume, _| {
+                        volume.snapshot_repair.handle_damage();
+                        volume.replica.has_status_change = true;
+                    });
+                }
                 StoreEvent::Failed { replica, reason } => self.handle_replica_failure(replica, &reason),
             }
         }

@@ -1,7 +1,9 @@
 //! Routes host requests, link events and messages to their volumes.
 
 use voldrain_storage::ReplicaStore;
-use voldrain_types::{HostError, HostId, HostRequest, NodeId, Timestamp, VolumeId};
+use voldrain_types::{
+    HostError, HostId, HostRequest, NodeId, SnapshotChange, SnapshotOutcome, Timestamp, VolumeId,
+};
 
 use super::Replicator;
 use crate::flow::DEFAULT_GRANT_BYTES;
@@ -26,6 +28,20 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
     /// Answers the requests of `host` for `volume` that are not in its log. Its next association waits for its writes.
     pub fn cancel_host_requests(&mut self, host: HostId, volume: VolumeId) {
         self.with_target(volume, |target, env| target.cancel_host_requests(env, host));
+    }
+
+    /// Creates or deletes a snapshot of a volume whose target is here. `Output::SnapshotsChanged` follows.
+    pub fn change_snapshots(
+        &mut self,
+        now: Timestamp,
+        request_id: u64,
+        volume: VolumeId,
+        change: SnapshotChange,
+    ) {
+        self.context.now = now;
+        let mut outcome = Some(SnapshotOutcome::Unavailable);
+        self.with_target(volume, |target, env| outcome = target.change_snapshots(env, request_id, change));
+        self.context.outputs.extend(outcome.map(|outcome| Output::SnapshotsChanged { request_id, outcome }));
     }
 
     /// Compares the in-sync replicas of a volume whose target is here. `Output::VerifyFinished` follows.

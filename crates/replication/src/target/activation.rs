@@ -17,6 +17,7 @@ use voldrain_types::{Member, Position, ReplicaId, SequenceNumber, TargetPhase};
 use super::log::Log;
 use super::member::{MemberState, SessionState};
 use super::salvage::{list_forked_replicas, list_last_copies, list_unproven_replicas, plan_salvage};
+use super::snapshots::list_salvaged_snapshots;
 use super::{Admission, Stage, Target, TargetEnv};
 use crate::flow::Class;
 use crate::message::{LogSummary, OpenMode};
@@ -73,7 +74,8 @@ impl Target {
             return self.open_sessions(env);
         };
         // The local session opens in this same call, so no older epoch can extend the log just read.
-        self.log = Log::new(state.committed, state.lineage.clone(), state.tail.clone());
+        self.log =
+            Log::new(state.committed, state.lineage.clone(), state.snapshots.clone(), state.tail.clone());
         let mode = OpenMode::ResumeAt(self.log.get_last_position());
         for member in self.members.iter_mut() {
             member.try_open(env, mode);
@@ -126,9 +128,13 @@ impl Target {
                 self.set_unproven_replicas(unproven_replicas);
             } else {
                 env.catch_up.last_copies = list_last_copies(&logs);
+                let snapshots = list_salvaged_snapshots(
+                    &logs,
+                    !env.context.config.has_safeguard(Safeguard::SnapshotCoverage),
+                );
                 let start;
                 (start, self.activation.salvaged_positions) = plan_salvage(&logs);
-                self.adopt_log(env, Log::new(start, Default::default(), Default::default()));
+                self.adopt_log(env, Log::new(start, Default::default(), snapshots, Default::default()));
                 self.activation.salvaged_replicas =
                     self.record.members.iter().map(|member| member.replica).collect();
             }
@@ -149,8 +155,12 @@ impl Target {
         if self.record.replica_count == 1 && source.get_last_position() < self.record.min_position {
             return;
         }
-        let log =
-            Log::new(source.committed, source.lineage.clone(), source.tail_entries.iter().cloned().collect());
+        let log = Log::new(
+            source.committed,
+            source.lineage.clone(),
+            source.snapshots.committed.clone(),
+            source.tail_entries.iter().cloned().collect(),
+        );
         self.adopt_log(env, log);
     }
 
@@ -203,6 +213,7 @@ impl Target {
         }
         self.members[index].is_unproven = summary.needs_comparison
             || self.log.lineage.starts_after_position(self.log.committed, summary.get_last_position());
+        self.snapshots.add_released(&summary.snapshots.released);
         let mut known_committed = summary.list_tail_proofs(&self.log.lineage, self.log.committed);
         known_committed.extend(
             self.record.iter_delta_starts().chain(self.activation.salvaged_positions.iter().copied()),
@@ -214,7 +225,12 @@ impl Target {
     /// skip to it: with the first entry of this epoch or an earlier one they would otherwise win the next comparison.
     fn abandon_log(&mut self, env: &mut TargetEnv, summary: &LogSummary) {
         tracing::warn!(volume = %self.record.name, committed = ?summary.committed, "a member has committed beyond this target's log");
-        let log = Log::new(summary.committed, summary.lineage.clone(), Default::default());
+        let log = Log::new(
+            summary.committed,
+            summary.lineage.clone(),
+            summary.snapshots.committed.clone(),
+            Default::default(),
+        );
         let lacks_position = |member: &&MemberState| match &member.state {
             SessionState::Streaming { .. } => true,
             SessionState::Described { summary: other, .. } => other.lacks_committed(summary.committed),

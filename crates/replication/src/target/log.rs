@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use voldrain_storage::{Entry, Lineage, Operation};
-use voldrain_types::{Epoch, Position, SequenceNumber};
+use voldrain_types::{Epoch, Position, SequenceNumber, Snapshot};
 
 use crate::ReplicationConfig;
 
@@ -16,12 +16,20 @@ pub(super) struct Log {
     /// The data of the entries between the two.
     pub acknowledged_bytes: usize,
     pub lineage: Lineage,
+    /// Those at `committed`, and whether a commit has changed them since the target last looked.
+    pub snapshots: Vec<Snapshot>,
+    pub has_snapshot_change: bool,
     pub entries: VecDeque<Entry>,
     data_bytes: usize,
 }
 
 impl Log {
-    pub fn new(committed: Position, lineage: Lineage, entries: VecDeque<Entry>) -> Self {
+    pub fn new(
+        committed: Position,
+        lineage: Lineage,
+        snapshots: Vec<Snapshot>,
+        entries: VecDeque<Entry>,
+    ) -> Self {
         let sequences = entries.iter().map(|entry| entry.position.sequence.0);
         assert!(
             sequences.zip(committed.sequence.0 + 1..).all(|(actual, expected)| actual == expected),
@@ -33,6 +41,8 @@ impl Log {
             acknowledged: committed.sequence,
             acknowledged_bytes: 0,
             lineage,
+            snapshots,
+            has_snapshot_change: false,
             entries,
             data_bytes,
         }
@@ -97,6 +107,9 @@ impl Log {
             self.data_bytes -= entry.operation.get_data_length();
             self.acknowledged_bytes -= entry.operation.get_data_length();
             self.lineage.advance_position(&mut self.committed, entry.position);
+            let snapshot_count = self.snapshots.len();
+            entry.update_snapshots(&mut self.snapshots);
+            self.has_snapshot_change |= self.snapshots.len() != snapshot_count;
         }
         previous_bytes - self.data_bytes
     }

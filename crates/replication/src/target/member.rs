@@ -405,7 +405,14 @@ impl MemberState {
             _ => Some(self.record.get_delta_start().unwrap_or(log.committed)),
         };
         let (complete_at, lineage) = (log.get_last_position().sequence, log.lineage.clone());
-        SessionRequest::Skip { to: log.committed, delta_start, known_committed, complete_at, lineage }
+        SessionRequest::Skip {
+            to: log.committed,
+            delta_start,
+            known_committed,
+            complete_at,
+            lineage,
+            snapshots: log.snapshots.clone(),
+        }
     }
 
     /// Returns whether this completed a latency measurement.

@@ -125,7 +125,11 @@ impl Target {
                 return;
             }
             SessionReply::Busy => return member.is_late_without_load = false,
-            SessionReply::WaitingForSpace => return member.handle_space_wait(env.context),
+            SessionReply::WaitingForSpace => {
+                member.handle_space_wait(env.context);
+                return self.release_deleted_snapshots(env, index);
+            }
+            SessionReply::SnapshotReleased(sequence) => self.snapshots.add_released(&[sequence]),
             SessionReply::Durable(sequence) => {
                 self.has_status_change |= !member.record.role.is_required();
                 if member.handle_durable(env.context, sequence) {

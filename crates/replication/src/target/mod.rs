@@ -7,6 +7,7 @@ mod abandoned;
 mod activation;
 mod admission;
 mod demotion;
+mod discards;
 mod env;
 mod health;
 mod host_io;
@@ -18,6 +19,7 @@ mod read_path;
 mod repeated_reads;
 mod restore;
 mod salvage;
+mod snapshots;
 mod status;
 mod wait_sources;
 mod write_path;
@@ -36,6 +38,7 @@ use self::host_io::HostQueues;
 use self::log::Log;
 use self::member::MemberState;
 use self::membership::Members;
+use self::snapshots::Snapshots;
 use crate::flow::{Direction, RateLimiter};
 use crate::message::RateLimitBacklog;
 use crate::{ConnectionId, LinkClass, LinkKey, Output, Reply, Request};
@@ -68,6 +71,7 @@ pub(crate) struct Target {
     started_at: Timestamp,
     activation: Activation,
     log: Log,
+    snapshots: Snapshots,
     members: Members,
     demotion: Demotion,
     /// The members that the salvage has given up, until they have answered.
@@ -103,6 +107,7 @@ impl Target {
             started_at: context.now,
             activation: Activation::default(),
             log: Log::default(),
+            snapshots: Snapshots::default(),
             members: Members::default(),
             demotion: Demotion::new(context, &record),
             unfenced_members: (record.lifecycle.get_abandoned_members().iter())
@@ -189,6 +194,7 @@ impl Target {
         self.has_status_change = true;
         env.set_path_state(PathState::Inaccessible);
         self.fail_all_requests(env);
+        self.answer_snapshot_requests(env);
         for mut member in self.members.drain(..) {
             member.close(env, self.log.committed.sequence);
         }
@@ -262,6 +268,7 @@ impl Target {
             if let Some(durable) = durable.filter(|_| self.record.is_initialized()) {
                 self.advance_log(env, durable);
             }
+            self.advance_snapshots(env);
             self.set_unproven_replicas(self.list_unproven_sources(env));
             self.check_restore_sources(env);
             let is_serving = durable.is_some() && !self.is_blocked_by_restore();
@@ -293,6 +300,7 @@ impl Target {
         if std::mem::take(&mut self.has_status_change) {
             self.report_status(env);
         }
+        self.answer_snapshot_requests(env);
     }
 
     /// Returns the earliest deadline that is too urgent for the periodic tick.
@@ -329,6 +337,7 @@ impl Target {
         let mut is_waiting = self.check_member_timeouts(env);
         is_waiting |= !self.unfenced_members.is_empty() || self.demotion.has_lagging_member();
         is_waiting |= self.update_reported_position(env);
+        is_waiting |= self.check_snapshot_usage(env);
         is_waiting |= self.probe_lagging_members(env);
         is_waiting |= self.check_request_timeouts(env);
         self.limit_log_depth(env);

@@ -41,6 +41,7 @@ impl Target {
             activation_time: self.activation.duration,
             committed: self.reported_position.map(|(position, _)| position),
             is_stalled: self.stage == Stage::Running(Admission::Stalled),
+            snapshots: self.snapshots.list.clone(),
             unproven_replicas: self.activation.unproven_replicas.clone(),
             can_fetch_blocks: phase == TargetPhase::Restoring && self.can_fetch_blocks,
         };

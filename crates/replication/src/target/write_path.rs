@@ -258,7 +258,7 @@ impl Target {
             }
             let operation = match write.data {
                 Some(data) => Operation::Write { first_block: blocks.start, data },
-                None => Operation::Zero { first_block: blocks.start, block_count: blocks.end - blocks.start },
+                None => self.build_discard(env, blocks),
             };
             let sequence = self.append(env, operation, class);
             if write.is_last_part {

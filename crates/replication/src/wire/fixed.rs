@@ -9,7 +9,9 @@ use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Vol
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{CodecError, TAGGED_KIND, WireMessage, schema, skip_unknown_body, write_tagged_frame};
+use super::{
+    CodecError, MIN_PROTOCOL_VERSION, TAGGED_KIND, WireMessage, schema, skip_unknown_body, write_tagged_frame,
+};
 use crate::message::{Address, Reply, Request, SessionId, SessionReply, SessionRequest};
 
 /// The barrier's number. A request and its reply.
@@ -55,11 +57,28 @@ fn build_session_request([volume, replica, epoch, session]: [u64; 4], body: Sess
     Request::Session { address, session: SessionId(session), body }
 }
 
+/// A peer with a version before 3 would ignore what a message says about snapshots.
+fn select_min_version(has_snapshots: bool) -> u16 {
+    if has_snapshots { 3 } else { MIN_PROTOCOL_VERSION }
+}
+
 fn check_no_payload(payload: &Bytes) -> Result<(), CodecError> {
     if payload.is_empty() { Ok(()) } else { Err(CodecError::InvalidPayload(payload.len())) }
 }
 
 impl WireMessage for Request {
+    #[inline]
+    fn get_min_version(&self) -> u16 {
+        let Self::Session { body, .. } = self else { return MIN_PROTOCOL_VERSION };
+        select_min_version(match body {
+            SessionRequest::Append { entry, .. } => {
+                matches!(entry.operation, Operation::CreateSnapshot(_) | Operation::DeleteSnapshot(_))
+            }
+            SessionRequest::Skip { snapshots, .. } => !snapshots.is_empty(),
+            body => matches!(body, SessionRequest::ReleaseSnapshot(_)),
+        })
+    }
+
     #[inline]
     fn write_frame(self, output: &mut BytesMut) -> Option<Bytes> {
         match self {
@@ -137,6 +156,17 @@ impl WireMessage for Request {
 }
 
 impl WireMessage for Reply {
+    #[inline]
+    fn get_min_version(&self) -> u16 {
+        select_min_version(match self {
+            Self::Scan { result: Some(reply), .. } => !reply.result.older_versions.is_empty(),
+            Self::Session { body: SessionReply::Opened(summary) | SessionReply::Failed(summary), .. } => {
+                !summary.snapshots.committed.is_empty()
+            }
+            _ => false,
+        })
+    }
+
     #[inline]
     fn write_frame(self, output: &mut BytesMut) -> Option<Bytes> {
         match self {

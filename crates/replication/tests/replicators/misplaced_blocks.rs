@@ -638,3 +638,10 @@ fn copy_from_a_source_of_a_release_before_0_4_0_is_refused() {
         assert_eq!(copied_bytes, expected_block_count * BLOCK_SIZE as u64);
     }
 }
+
+#[test]
+fn verification_reports_strong_checksums_only_after_the_rewrite() {
+    let mut cluster = start_upgraded_cluster(3, build_seeded_block);
+    assert!(!cluster.verify_volume().has_strong_checksums);
+    assert!(cluster.verify_volume().has_strong_checksums);
+}

@@ -109,7 +109,9 @@ impl NodeProcess {
             ShardCommand::RenewLease { .. } | ShardCommand::EndUnassignedAssociation(_) => {
                 0..self.shards.len()
             }
-            ShardCommand::Verify { volume, .. } | ShardCommand::Demotion(DemotionVerdict { volume, .. }) => {
+            ShardCommand::Verify { volume, .. }
+            | ShardCommand::Demotion(DemotionVerdict { volume, .. })
+            | ShardCommand::ChangeSnapshots { volume, .. } => {
                 let index = usize::from(volume.get_shard_index(environment.settings.shard_count));
                 index..index + 1
             }

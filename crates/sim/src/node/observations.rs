@@ -45,6 +45,9 @@ impl NodeProcess {
             for replica in store.list_replicas() {
                 if let Some(state) = store.get_state(replica) {
                     environment.monitor.observe_replica(replica, state);
+                    if environment.settings.snapshot_interval.is_some() {
+                        environment.monitor.log_history.observe_tail(state);
+                    }
                 }
             }
         }

@@ -23,6 +23,7 @@ mod scenarios;
 mod script;
 mod silent_nodes;
 mod silent_paths;
+mod snapshots;
 mod store_rollback;
 mod unproven_advice;
 mod wrong_disks;

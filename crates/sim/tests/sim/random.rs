@@ -3,7 +3,7 @@ use voldrain_sim::{
     Coverage, Failure, Settings, run_disk_loss, run_patch_cycle, run_random_faults, run_recovery_commands,
 };
 
-fn run_seeds(seed_count: u64, run: fn(Settings) -> Result<Coverage, Failure>) -> Coverage {
+pub fn run_seeds(seed_count: u64, run: impl Fn(Settings) -> Result<Coverage, Failure> + Sync) -> Coverage {
     let results: Vec<_> =
         (0..seed_count).into_par_iter().map(|seed| run(Settings::from_seed(seed))).collect();
     let mut coverage = Coverage::default();

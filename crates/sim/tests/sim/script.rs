@@ -37,6 +37,7 @@ pub fn create_settings(seed: u64) -> Settings {
         window_entry_count: 512,
         min_window_bytes: None,
         rebuild_after: seconds(1800),
+        snapshot_interval: None,
         removed_safeguard: None,
         removed_rollback_safeguard: None,
     }

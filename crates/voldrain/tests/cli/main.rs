@@ -23,6 +23,7 @@ mod placement;
 mod rollout;
 mod rollout_gate;
 mod rollout_report;
+mod snapshots;
 mod tls;
 mod transfer;
 mod upgrade;

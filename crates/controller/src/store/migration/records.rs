@@ -102,6 +102,7 @@ fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
     ClusterRecord {
         common_feature_level: 0,
         required_feature_level: 0,
+        has_had_snapshots: false,
         is_background_paused: false,
         settings_revision: Default::default(),
         is_balancing_replicas: false,
@@ -184,6 +185,7 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         pending_size_bytes: None,
         outage_before_epoch: None,
         verified_at_ms: 0,
+        has_strong_checksums: false,
         is_demotion_pending: false,
         mismatched_block_count: 0,
         record: Arc::new(record.convert(revision)),

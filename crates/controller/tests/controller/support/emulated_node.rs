@@ -190,6 +190,7 @@ fn build_target_status(record: &VolumeRecord, is_new_epoch: bool) -> TargetStatu
                 .then(|| voldrain_types::DeltaCoverage::After(member.get_delta_start().unwrap_or_default())),
         });
     TargetStatus {
+        snapshots: None,
         committed: None,
         is_stalled: false,
         unproven_replicas: Vec::new(),

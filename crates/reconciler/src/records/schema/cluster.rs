@@ -18,6 +18,7 @@ define_schema! {
         51 => settings_revision: u64,
         120 => common_feature_level: u32,
         200 => required_feature_level: u32,
+        220 => has_had_snapshots: bool,
         8 => history: StoreHistory,
     }
 

@@ -15,6 +15,7 @@ define_schema! {
         22 => pending_size_bytes: Option<u64>,
         200 => is_demotion_pending: bool,
         23 => verified_at_ms: u64,
+        220 => has_strong_checksums: bool,
         24 => mismatched_block_count: u64,
         4 => unfinished_replicas: Vec<u64>,
         35 => required_since: Vec<MemberVersion>,

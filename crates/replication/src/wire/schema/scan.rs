@@ -41,6 +41,12 @@ define_schema! {
         2 => covered_through: u64,
         3 => committed: Option<Position>,
         4 => source_positions: Vec<Position>,
+        220 => snapshots: OrDefault<SourceSnapshots>,
+    }
+
+    message SourceSnapshots for message::SourceSnapshots {
+        1 => retained: Vec<u64>,
+        2 => released: Vec<u64>,
     }
 
     message ScanResult for voldrain_storage::ScanResult {

@@ -2,7 +2,7 @@
 
 use voldrain_schema::{DecodeError, Scalar, define_schema};
 
-use super::log::{Entry, Lineage, Position};
+use super::log::{Entry, Lineage, Position, Snapshot};
 use crate::message::{self, SessionId};
 
 define_schema! {
@@ -18,6 +18,7 @@ define_schema! {
             3 => known_committed: Vec<Position>,
             4 => complete_at: u64,
             5 => lineage: Lineage,
+            220 => snapshots: Vec<Snapshot>,
         },
         4 => Append {
             1 => entry: Entry,
@@ -27,6 +28,7 @@ define_schema! {
         6 => Close,
         // 7 is reserved.
         8 => MarkDiverged,
+        220 => ReleaseSnapshot(u64),
     }
 
     oneof OpenMode for message::OpenMode {
@@ -45,6 +47,7 @@ define_schema! {
         7 => Working { 1 => is_busy: bool, },
         8 => Busy,
         90 => WaitingForSpace,
+        220 => SnapshotReleased(u64),
     }
 
     enum Revocation for message::Revocation {
@@ -66,6 +69,14 @@ define_schema! {
         80 => needs_comparison: bool,
         91 => salvage_bounds: Option<SalvageBounds>,
         92 => damaged_positions: Vec<Position>,
+        220 => snapshots: OrDefault<SnapshotSummary>,
+    }
+
+    message SnapshotSummary for message::SnapshotSummary {
+        1 => committed: Vec<Snapshot>,
+        2 => released: Vec<u64>,
+        3 => deleted_in_tail: Vec<u64>,
+        4 => covered_through: u64,
     }
 
     message SalvageBounds for voldrain_storage::SalvageBounds {

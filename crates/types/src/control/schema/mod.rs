@@ -8,6 +8,7 @@ mod host;
 mod inventory;
 mod node;
 mod peer;
+mod snapshot;
 mod status;
 mod update;
 mod volume;
@@ -18,6 +19,7 @@ use self::credentials::CredentialStatus;
 use self::demotion::{DemotionVerdict, LagReport};
 use self::disk::{DiskClaim, FoundDisk};
 use self::node::{Hello, NodeStatistics};
+use self::snapshot::{SnapshotChange, SnapshotOutcome};
 use self::status::{Report, VerifyResult};
 use self::update::Update;
 use crate::control;
@@ -36,6 +38,10 @@ define_schema! {
         6 => GenerationAdvanced { 1 => disks: Vec<DiskClaim>, },
         60 => DisksFound { 1 => disks: Vec<FoundDisk>, },
         200 => LagReports { 1 => reports: Vec<LagReport>, },
+        220 => SnapshotsChanged {
+            1 => request_id: u64,
+            2 => outcome: SnapshotOutcome,
+        },
     }
 
     oneof ControllerMessage for control::ControllerMessage {
@@ -63,6 +69,11 @@ define_schema! {
         9 => SetDataAside,
         70 => EndUnassignedAssociation { 1 => host: u32, },
         200 => DemotionVerdicts { 1 => verdicts: Vec<DemotionVerdict>, },
+        220 => ChangeSnapshots {
+            1 => request_id: u64,
+            2 => volume: u64,
+            3 => change: SnapshotChange,
+        },
     }
 }
 

@@ -1,0 +1,53 @@
+//! Snapshots of volumes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use uuid::Uuid;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Snapshot {
+    /// Unique within its volume.
+    pub name: String,
+    pub volume: String,
+    pub uuid: Uuid,
+    /// Orders the snapshots of one volume.
+    pub sequence: u64,
+    pub created_at_ms: u64,
+    /// The size of the volume at that time.
+    pub size_bytes: u64,
+    /// The space, on each replica, of the overwritten blocks whose newest snapshot this is. It follows writes with a delay.
+    pub used_bytes: u64,
+}
+
+impl Snapshot {
+    /// Returns the `after` parameter that continues a listing behind this snapshot.
+    pub fn get_cursor(&self) -> String {
+        format!("{}@{}", self.volume, self.sequence)
+    }
+}
+
+/// If the volume has a snapshot of that name, the answer is that snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotRequest {
+    pub name: String,
+    pub volume: String,
+}
+
+/// The listing is ordered by volume, and then from the oldest snapshot to the newest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SnapshotQuery {
+    /// Only the snapshots of this volume. Without it, a volume whose target has not reported to this leader is omitted.
+    pub volume: Option<String>,
+    /// The `next` of the previous page.
+    pub after: Option<String>,
+    pub limit: Option<usize>,
+}
+
+/// Returns the volume and the snapshot of `VOLUME@NAME`. Only the name of a volume may contain `@`.
+pub fn split_snapshot_reference(reference: &str) -> Result<(&str, &str), String> {
+    let parts = reference.rsplit_once('@').filter(|(volume, name)| !volume.is_empty() && !name.is_empty());
+    parts.ok_or_else(|| format!("{reference:?} must have the form VOLUME@NAME"))
+}

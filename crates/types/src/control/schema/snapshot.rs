@@ -1,0 +1,37 @@
+//! The snapshots of volumes, and their creation and deletion.
+
+use voldrain_schema::define_schema;
+
+define_schema! {
+    message Snapshot for crate::Snapshot {
+        1 => sequence: u64,
+        2 => uuid: Bytes,
+        3 => name: String,
+        4 => created_at_ms: u64,
+        5 => size_bytes: u64,
+    }
+
+    message SnapshotStatus for crate::SnapshotStatus {
+        1 => snapshot: Snapshot,
+        2 => used_bytes: u64,
+    }
+
+    message SnapshotList for crate::SnapshotList {
+        1 => snapshots: Vec<SnapshotStatus>,
+    }
+
+    oneof SnapshotChange for crate::SnapshotChange {
+        1 => Create {
+            1 => uuid: Bytes,
+            2 => name: String,
+            3 => created_at_ms: u64,
+        },
+        2 => Delete { 1 => name: String, },
+    }
+
+    oneof SnapshotOutcome for crate::SnapshotOutcome {
+        1 => Committed { 1 => existed: bool, },
+        2 => LimitExceeded,
+        3 => Unavailable,
+    }
+}
