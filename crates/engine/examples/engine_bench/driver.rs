@@ -17,7 +17,7 @@ use rustix::time::{ClockId, clock_gettime};
 use voldrain_disk_io::{Backend, DiskQueue, IoQueue, RealDirectory};
 use voldrain_engine::{Disk, Store, StoreConfig};
 use voldrain_storage::*;
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Snapshot, VolumeId};
 
 use crate::Arguments;
 
@@ -245,6 +245,13 @@ impl<'a> Driver<'a> {
         let sequence = self.get_next_sequence(replica);
         let entry = Entry { position: Position { epoch: Epoch(1), sequence }, operation };
         self.store.submit_record(replica, Record::Append { entry, committed: sequence })
+    }
+
+    pub fn create_snapshot(&mut self, replica: ReplicaId) -> SequenceNumber {
+        let sequence = self.get_next_sequence(replica);
+        let snapshot = Snapshot { sequence, name: sequence.to_string(), ..Snapshot::default() };
+        self.commit_operation(replica, Operation::CreateSnapshot(Box::new(snapshot)));
+        sequence
     }
 
     fn start_write(&mut self, range: BlockRange, due_time: Instant) {

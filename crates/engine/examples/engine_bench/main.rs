@@ -39,6 +39,12 @@ pub struct Arguments {
     /// The scattered blocks in the volume of 1 TiB that is discarded.
     #[arg(long, default_value_t = 200_000)]
     discarded_blocks: u64,
+    /// The snapshots of each thin volume. After each, 1% of the ranges is overwritten.
+    #[arg(long, default_value_t = 0)]
+    snapshots: u64,
+    /// The fraction of a volume's blocks that is overwritten while each nightly snapshot exists.
+    #[arg(long, default_value_t = 0.01)]
+    nightly_change: f64,
     /// The cache of each store. It is small, so that the uncached scenarios miss it.
     #[arg(long, default_value = "16MiB")]
     cache_size: ByteSize,

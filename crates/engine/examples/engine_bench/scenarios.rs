@@ -20,6 +20,7 @@ use crate::driver::{Arrival, BlockRange, Copy, Driver, Load, Measurement};
 const NODE_RATE: f64 = 10_700.0;
 const NODE_READ_FRACTION: f64 = 0.44;
 const BLOCKS_IN_1_MIB: u64 = 256;
+const NIGHT_COUNT: usize = 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -44,6 +45,8 @@ pub enum Scenario {
     LargeWrites,
     /// 4 KiB reads of 8 MiB at depth 128.
     CachedReads,
+    /// Uncached sequential 1 MiB reads of 1 GiB at depth 8, before and after 30 temporary snapshots.
+    NightlySnapshots,
     /// The time to open the stores after a clean stop, and after a crash with the largest log.
     CleanStart,
     CrashStart,
@@ -105,7 +108,14 @@ fn prepare_thin_volumes(
         driver.thin_volumes = (0..arguments.volumes / arguments.stores).map(create_volume).collect();
         let mut ranges = driver.thin_volumes.concat();
         ranges.shuffle(&mut driver.random);
-        write_ranges(driver, ranges)?;
+        write_ranges(driver, ranges.clone())?;
+        for _ in 0..arguments.snapshots {
+            let replicas = Vec::from_iter(driver.thin_volumes.iter().map(|ranges| ranges[0].replica));
+            replicas.into_iter().for_each(|replica| _ = driver.create_snapshot(replica));
+            let changed_ranges =
+                ranges.choose_multiple(&mut driver.random, ranges.len() / 100).copied().collect();
+            write_ranges(driver, changed_ranges)?;
+        }
     }
     driver.store.evict_caches();
     let (volumes, distribution) = (driver.thin_volumes.clone(), LogNormal::new(0.0, 1.0)?);
@@ -222,6 +232,35 @@ fn run_dense_load(driver: &mut Driver, barrier: &Barrier, scenario: Scenario) ->
     Ok(measurement)
 }
 
+fn read_sequentially(driver: &mut Driver, barrier: &Barrier, ranges: &[BlockRange]) -> Result<Measurement> {
+    let mut cycle = ranges.iter().copied().cycle();
+    driver.store.evict_caches();
+    barrier.wait();
+    driver.run_load(build_load(driver, Arrival::Depth(8), 1.0, &mut |_, _| cycle.next()))
+}
+
+fn run_nightly_snapshots(driver: &mut Driver, barrier: &Barrier) -> Result<Measurement> {
+    let ranges = create_dense_volume(driver, 1024 / driver.arguments.stores, BLOCKS_IN_1_MIB)?;
+    let (replica, before) = (ranges[0].replica, read_sequentially(driver, barrier, &ranges)?);
+    // A write to the first block of a range would raise the version that reads expect of the whole range.
+    let blocks = (0..ranges.len() as u64 * BLOCKS_IN_1_MIB).filter(|block| block % BLOCKS_IN_1_MIB != 0);
+    let blocks =
+        Vec::from_iter(blocks.map(|first_block| BlockRange { replica, first_block, block_count: 1 }));
+    let changed_count = (blocks.len() as f64 * driver.arguments.nightly_change) as usize;
+    for _ in 0..NIGHT_COUNT {
+        let snapshot = driver.create_snapshot(replica);
+        let changed_blocks = blocks.choose_multiple(&mut driver.random, changed_count).copied().collect();
+        write_ranges(driver, changed_blocks)?;
+        driver.commit_operation(replica, Operation::DeleteSnapshot(snapshot));
+        driver.store.request_checkpoint();
+        driver.run_until_idle();
+    }
+    let mut after = read_sequentially(driver, barrier, &ranges)?;
+    after.notes.push(format!("before: {before}"));
+    driver.store.delete_replica(replica);
+    Ok(after)
+}
+
 fn get_resident_bytes() -> Result<u64> {
     let page_count: u64 =
         std::fs::read_to_string("/proc/self/statm")?.split(' ').nth(1).unwrap_or_default().parse()?;
@@ -282,6 +321,7 @@ impl Scenario {
             }
             Self::SaturatedWrites => run_thin_load(&mut driver, barrier, Arrival::Depth(256), 0.0, false)?,
             Self::Discard => run_discard(&mut driver, barrier)?,
+            Self::NightlySnapshots => run_nightly_snapshots(&mut driver, barrier)?,
             Self::Neighbour => run_neighbour(&mut driver, barrier)?,
             Self::CleanStart | Self::CrashStart => {
                 return run_start(driver, barrier, self == Self::CleanStart);
