@@ -160,7 +160,11 @@ fn an_interrupted_run_reports_what_it_has_measured() {
     assert!(report["is_interrupted"] == true && failures.contains("interrupted by a signal"), "{failures}");
     assert_eq!(report["steps"][0]["step"], "drain");
     assert!(report["run"]["worst_pause_ms"].as_f64() > Some(0.0));
-    assert!(directory.path().join("out/report.txt").exists());
+    assert!(
+        std::fs::read_to_string(directory.path().join("out/report.txt"))
+            .unwrap()
+            .contains("FAILED: interrupted")
+    );
 }
 
 #[test]

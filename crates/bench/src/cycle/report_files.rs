@@ -8,9 +8,10 @@ use super::report::Report;
 impl Report {
     pub fn write_files(&self, options: &ReportOptions) -> Result<()> {
         let Some(directory) = &options.report_dir else { return Ok(()) };
+        let failures = String::from_iter(self.failures.iter().map(|failure| format!("FAILED: {failure}\n")));
         let files = [
             ("report.json", serde_json::to_string(self)?),
-            ("report.txt", self.format_text()),
+            ("report.txt", self.format_text() + &failures),
             ("report.html", super::html::render_page(self).into_string()),
             ("timeline.svg", super::charts::render_timeline(&self.measurements).into_string()),
         ];
