@@ -30,12 +30,15 @@ const MIN_WINDOW_RATIO: f64 = 0.7;
 const RECENT_LATENCY_WEIGHT: f64 = 0.25;
 /// A lower mean latency does not raise the rate.
 const MIN_MEAN_LATENCY: Duration = Duration::from_micros(100);
-/// The share of host requests that may be late.
+/// The share of requests above the unloaded tail.
 const TAIL_SHARE: f64 = 0.01;
+/// The share of requests that may be late, by `HostRequestKind`. The bound is on writes, and the few reads of a round
+/// would otherwise hold the window down on a disk whose latency has a long tail of its own.
+const MAX_LATE_SHARES: [f64; 2] = [0.04, 0.01];
 /// Hosts' write p99 may rise by 2 ms or by a half. They wait for the slowest of three disks, and for event loops before
 /// a write reaches a store, so each disk's allowance is a part of that.
 const MIN_ALLOWANCE: Duration = Duration::from_micros(1200);
-const ALLOWANCE_FRACTION: f64 = 0.3;
+const ALLOWANCE_FRACTION: f64 = 0.4;
 /// Writeback outlasts the copies that cause it, so these first rounds without optional work do not count as unloaded.
 const SETTLING_ROUND_COUNT: u32 = 2;
 /// After this many loaded rounds, a probe measures the unloaded latency again at `MIN_RATE`.
@@ -99,7 +102,7 @@ struct Round {
     start: Timestamp,
     optional_bytes: u64,
     writeback_bytes: u64,
-    /// The time that `optional_bytes` take at the rates at which they started.
+    /// The part of the budget that they have used. A copy of scattered blocks causes ten times its cost in writeback.
     paced_duration: Duration,
 }
 
@@ -183,7 +186,6 @@ impl Budget {
         let cost_bytes = size_bytes + REQUEST_COST_BYTES;
         let get_duration = |rate: f64| Duration::from_secs_f64(cost_bytes as f64 / rate);
         self.round.optional_bytes += cost_bytes;
-        self.round.paced_duration += get_duration(self.optional_rate);
         self.spend(now, cost_bytes);
         self.guaranteed_at = now + get_duration(MIN_RATE);
         let start = self.deferred_until.max(self.get_burst_start(now));
@@ -200,6 +202,7 @@ impl Budget {
         let start = self.paid_until.max(self.get_burst_start(now));
         let duration =
             Duration::from_secs_f64(cost_bytes as f64 / (self.optional_rate + self.writeback_rate));
+        self.round.paced_duration += duration;
         self.paid_until = (start + duration).min(now + MAX_DEBT.max(duration));
     }
 
@@ -217,8 +220,9 @@ impl Budget {
         let optional_rate = self.round.optional_bytes as f64 / (now - self.round.start).as_secs_f64();
         let is_unloaded = self.is_probing() || optional_rate < MIN_RATE / 2.0;
         let is_settled = is_unloaded && self.unloaded_round_count >= SETTLING_ROUND_COUNT;
-        let late_shares = self.meters.iter_mut().filter_map(|meter| meter.finish_round(is_settled));
-        let Some(late_share) = late_shares.reduce(f64::max) else { return };
+        let late_ratios = (self.meters.iter_mut().zip(MAX_LATE_SHARES))
+            .filter_map(|(meter, max_share)| Some(meter.finish_round(is_settled)? / max_share));
+        let Some(late_ratio) = late_ratios.reduce(f64::max) else { return };
         let round = std::mem::replace(&mut self.round, Round { start: now, ..Round::default() });
         let get_rate = |byte_count: u64| byte_count as f64 / (now - round.start).as_secs_f64();
         self.writeback_rate += (get_rate(round.writeback_bytes) - self.writeback_rate) * SMOOTHING_WEIGHT;
@@ -229,8 +233,8 @@ impl Budget {
             }
             return;
         }
-        // The logarithm of the window integrates the error, so the late share averages `TAIL_SHARE`.
-        let ratio = WINDOW_GROWTH_RATIO.powf(1.0 - late_share / TAIL_SHARE).max(MIN_WINDOW_RATIO);
+        // The logarithm of the window integrates the error, so the late share averages its limit.
+        let ratio = WINDOW_GROWTH_RATIO.powf(1.0 - late_ratio).max(MIN_WINDOW_RATIO);
         if ratio < 1.0 || round.paced_duration > (now - round.start) / 2 {
             self.window_bytes = (self.window_bytes * ratio).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         }

@@ -3,15 +3,13 @@
 //! A later release may append fields to a header, and a receiver ignores the bytes after those it knows.
 
 use bytes::{Bytes, BytesMut};
-use voldrain_schema::{Convert, Schema};
+use voldrain_schema::{Convert, DecodeError, Schema};
 use voldrain_storage::{Entry, Operation};
 use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{
-    CodecError, MIN_PROTOCOL_VERSION, TAGGED_KIND, WireMessage, schema, skip_unknown_body, write_tagged_frame,
-};
+use super::{CodecError, MIN_PROTOCOL_VERSION, WireMessage, schema, write_tagged_frame};
 use crate::message::{Address, Reply, Request, SessionId, SessionReply, SessionRequest};
 
 /// The barrier's number. A request and its reply.
@@ -119,7 +117,6 @@ impl WireMessage for Request {
     #[inline]
     fn read_header(kind: u8, header: &[u8]) -> Result<Option<Self>, CodecError> {
         Ok(match kind {
-            TAGGED_KIND => skip_unknown_body(schema::Request::decode_known_value(header))?,
             BARRIER_KIND => Some(Self::Barrier(read_fields::<1>(header)?[0])),
             WRITE_KIND => {
                 let [session_fields @ .., committed, epoch, sequence, first_block] =
@@ -136,6 +133,10 @@ impl WireMessage for Request {
             }
             _ => None,
         })
+    }
+
+    fn read_tagged_header(header: Bytes) -> Result<Option<Self>, DecodeError> {
+        schema::Request::decode_known_value(header)
     }
 
     #[inline]
@@ -182,7 +183,6 @@ impl WireMessage for Reply {
     #[inline]
     fn read_header(kind: u8, header: &[u8]) -> Result<Option<Self>, CodecError> {
         Ok(match kind {
-            TAGGED_KIND => skip_unknown_body(schema::Reply::decode_known_value(header))?,
             BARRIER_KIND => Some(Self::Barrier(read_fields::<1>(header)?[0])),
             DURABLE_KIND => {
                 let [volume, session, durable] = read_fields(header)?;
@@ -191,6 +191,10 @@ impl WireMessage for Reply {
             }
             _ => None,
         })
+    }
+
+    fn read_tagged_header(header: Bytes) -> Result<Option<Self>, DecodeError> {
+        schema::Reply::decode_known_value(header)
     }
 
     #[inline]

@@ -48,6 +48,10 @@ pub trait WireMessage: Sized {
     #[doc(hidden)]
     fn read_header(kind: u8, header: &[u8]) -> Result<Option<Self>, CodecError>;
 
+    /// Like `read_header` for a frame of `TAGGED_KIND`. The message's block data shares the allocation of `header`.
+    #[doc(hidden)]
+    fn read_tagged_header(header: Bytes) -> Result<Option<Self>, DecodeError>;
+
     /// Completes the message with the payload of its frame.
     #[doc(hidden)]
     fn attach_payload(&mut self, payload: Bytes) -> Result<(), CodecError>;
@@ -87,12 +91,19 @@ pub trait WireMessage: Sized {
             let header_end = PREFIX_BYTES + (&input[..]).get_u32_le() as usize;
             let (&kind, header) =
                 input[PREFIX_BYTES..header_end].split_first().ok_or(CodecError::TruncatedHeader(0))?;
-            let Some(mut message) = Self::read_header(kind, header)? else {
+            let message = if kind == TAGGED_KIND {
+                let header = input.split_to(header_end).freeze().slice(PREFIX_BYTES + 1..);
+                skip_unknown_body(Self::read_tagged_header(header))?
+            } else {
+                let message = Self::read_header(kind, header)?;
+                input.advance(header_end);
+                message
+            };
+            let Some(mut message) = message else {
                 tracing::debug!(kind, frame_length, "skipped a replication message of an unknown kind");
-                input.advance(frame_length);
+                input.advance(frame_length - header_end);
                 continue;
             };
-            input.advance(header_end);
             match frame_length - header_end {
                 0 => message.attach_payload(Bytes::new())?,
                 payload_length => message.attach_payload(input.split_to(payload_length).freeze())?,
