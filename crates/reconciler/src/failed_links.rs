@@ -19,6 +19,8 @@ const CUT_CONFIRMATION_TIME: Duration = Duration::from_secs(1);
 /// How long a required member on a healthy node may be unreachable before it is dropped. Within
 /// this time the failure detector finds out whether the fault is the target's own.
 pub(crate) const ONLINE_MEMBER_GRACE: Duration = Duration::from_millis(350);
+/// The target's own timeouts have followed the same delays, and I/O waits for both.
+const MAX_MEMBER_GRACE: Duration = Duration::from_millis(2500);
 /// A single failed link cannot be blamed on either end.
 const MIN_FAILED_PEER_COUNT: usize = 2;
 /// Before its links count as cut, a node is blamed only if one in this many has failed.
@@ -28,7 +30,8 @@ const OUTLIER_FACTOR: usize = 2;
 
 /// Returns what the delays at the `ends` of a link add to each time that it has to recover.
 pub(crate) fn get_grace_extension(cluster: &ClusterState, ends: [NodeId; 2]) -> Duration {
-    cluster.network.extend_timeout(cluster.now, &ends, ONLINE_MEMBER_GRACE) - ONLINE_MEMBER_GRACE
+    let grace = cluster.network.extend_timeout(cluster.now, &ends, ONLINE_MEMBER_GRACE);
+    grace.min(MAX_MEMBER_GRACE) - ONLINE_MEMBER_GRACE
 }
 
 struct FailedLink {

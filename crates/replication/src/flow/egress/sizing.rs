@@ -14,7 +14,11 @@ pub(super) const ONSET_DELAY: Duration = Duration::from_millis(50);
 pub(super) const UNLIMITED_BYTES: usize = 256 << 20;
 /// One sample raises the size to at most this multiple of the part that was in use.
 const MAX_GROWTH_FACTOR: usize = 2;
-/// The size doubles in this time once no sample has been late for as long.
+/// The limit ends once the window has had room for `QUIET_DURATION`, with no delay above this. So a stall of a few
+/// threads, which looks like the onset of congestion, costs no more than that.
+const MAX_QUIET_DELAY: Duration = Duration::from_millis(25);
+const QUIET_DURATION: Duration = Duration::from_millis(30);
+/// Otherwise the size doubles in this time once no sample has been late for as long.
 const DOUBLING_TIME: Duration = Duration::from_millis(400);
 /// A delay is not the window's if it outlasts a low rate for this long, and for `TRIAL_ROUND_TRIP_COUNT` round trips.
 /// Until then it may come from data that waited in a socket, where barriers overtook it.
@@ -50,6 +54,8 @@ pub(super) struct WindowSizer {
     /// The part of the delay that a smaller window would not remove.
     base_delay: PeakDelay<30>,
     reduction: Option<Reduction>,
+    /// When the present run of quiet samples began.
+    quiet_since: Option<Timestamp>,
     /// When `grow_with_time` continues from.
     growth_start: Timestamp,
 }
@@ -60,6 +66,7 @@ impl Default for WindowSizer {
             size_bytes: UNLIMITED_BYTES,
             base_delay: PeakDelay::default(),
             reduction: None,
+            quiet_since: None,
             growth_start: Timestamp::ZERO,
         }
     }
@@ -79,6 +86,11 @@ impl WindowSizer {
             flight_bytes as f64 / delivery_time.max(Duration::from_micros(1)).as_secs_f64();
         let target_bytes = (bytes_per_second * target.as_secs_f64()) as usize;
         tracing::trace!(?sample, ?base_delay, self.size_bytes, "an egress sample");
+        let is_quiet = delay <= MAX_QUIET_DELAY && flight_bytes < sample.size_bytes;
+        self.quiet_since = is_quiet.then(|| self.quiet_since.unwrap_or(now));
+        if self.quiet_since.is_some_and(|start| now >= start + QUIET_DURATION) {
+            self.size_bytes = UNLIMITED_BYTES;
+        }
         let is_onset = self.size_bytes == UNLIMITED_BYTES && delay > base_delay + ONSET_DELAY;
         if delay <= target && !is_onset {
             self.reduction = None;
@@ -152,6 +164,17 @@ mod tests {
         for delay_ms in [60, 120, 200] {
             let (share, _) = run_full_window(Duration::from_millis(delay_ms));
             assert!(share > 0.6, "{share} of the rate at {delay_ms} ms");
+        }
+    }
+
+    #[test]
+    fn one_late_barrier_on_a_fast_network_limits_the_window_for_under_50_ms() {
+        let mut sizer = WindowSizer::default();
+        for (time_ms, delay_ms) in [(100, 70), (105, 5), (120, 5), (140, 5)] {
+            let (delay, size_bytes) = (Duration::from_millis(delay_ms), sizer.get_size_bytes());
+            let sample = DeliverySample { delay, flight_bytes: 32 << 10, size_bytes, delivery_time: delay };
+            sizer.record_sample(Duration::from_millis(time_ms), sample, MIN_BYTES);
+            assert_eq!(sizer.get_size_bytes() == UNLIMITED_BYTES, time_ms == 140);
         }
     }
 
