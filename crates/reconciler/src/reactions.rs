@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use voldrain_types::{NodeId, TargetPhase, Timestamp};
 
-use crate::state::{ClusterState, Volume};
+use crate::state::{ClusterState, Evidence, Volume};
 
 /// The budget covers one faulty node in this many, rounded up.
 const NODES_PER_FAULT: usize = 100;
@@ -53,6 +53,14 @@ pub fn update_fleet_limits(cluster: &mut ClusterState) {
     let count_per_fault = REACTIONS_PER_REPLICA * replica_count / nodes.len().max(1);
     let reaction_count = (count_per_fault * nodes.len().div_ceil(NODES_PER_FAULT)).max(MIN_REACTION_COUNT);
     cluster.reaction_budget.reaction_cost = REFILL_TIME / reaction_count as u32;
+}
+
+/// Whether an overload of the whole fleet can cause `evidence`. The nodes that would take the work are then no faster.
+pub fn is_explained_by_fleet(cluster: &ClusterState, evidence: Evidence) -> bool {
+    // A thread that waits for a CPU also sees its disk's completions late, but loses no packet.
+    let is_cpu_symptom = !evidence.is_loss() && !evidence.is_critical();
+    (evidence.is_network_symptom() && cluster.network.is_fleet_congested(cluster.now))
+        || (is_cpu_symptom && cluster.network.is_fleet_short_of_cpu(cluster.now))
 }
 
 /// Whether the volume's target answers requests, however slowly.

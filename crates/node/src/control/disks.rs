@@ -54,9 +54,12 @@ impl Node {
             },
             health: attached.disk.get_health(),
         });
+        let mut cpu_meter = self.cpu_meter.borrow_mut();
+        cpu_meter.update(self.shards.get_time());
         NodeStatistics {
             disk_space: Some(space),
-            steal_percent: self.steal_meter.borrow_mut().measure_percent(self.shards.get_time()),
+            steal_percent: cpu_meter.get_steal_percent(),
+            busy_cpu_percent: cpu_meter.get_busy_percent(),
             disk_health: self.get_data_directory_health(),
             additional_disks: additional_disks.collect(),
             ..self.shards.get_metrics().get_statistics(&self.get_disk_status())

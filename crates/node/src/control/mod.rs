@@ -11,8 +11,8 @@ mod inventory;
 pub(crate) mod lingering_close;
 mod links;
 mod listeners;
+mod machine_cpu;
 pub(crate) mod service_manager;
-mod steal;
 mod stop_marker;
 mod stream;
 
@@ -88,7 +88,7 @@ struct Node {
     disk_paths: RefCell<DiskPaths>,
     data_directory_usage: Cell<FileSystemUsage>,
     space_policy: SpacePolicy,
-    steal_meter: RefCell<steal::StealMeter>,
+    cpu_meter: RefCell<machine_cpu::MachineCpuMeter>,
 }
 
 impl Node {
@@ -158,7 +158,7 @@ pub(crate) async fn serve(
         disk_paths: RefCell::new(config.disk_paths.clone()),
         data_directory_usage: Cell::new(usage),
         space_policy,
-        steal_meter: RefCell::default(),
+        cpu_meter: RefCell::default(),
         secret_keys: Arc::new(SecretKeyFile::open(&config.data_directory)?),
         identity_key: open_identity_key(&config.data_directory),
         was_stop_requested: stop_marker::take_stop_marker(&config.data_directory),

@@ -23,6 +23,7 @@ use self::late_disks::LateDiskDetector;
 use self::links::{degrade_link, expire_link_verdicts};
 use self::noise::ROUND_DURATION;
 use self::symptoms::SymptomDetector;
+use crate::reactions::is_explained_by_fleet;
 use crate::state::{
     ClusterState, Degradation, Evidence, LinkEvidence, Liveness, Node, Stage, Symptom, Volume, describe_disk,
 };
@@ -156,8 +157,7 @@ impl DegradationMonitor {
     }
 
     fn apply_evidence(&mut self, cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
-        // The nodes that would take its work are no faster.
-        if evidence.is_network_symptom() && cluster.network.is_fleet_congested(cluster.now) {
+        if is_explained_by_fleet(cluster, evidence) {
             return;
         }
         let node = &cluster.nodes[&id];

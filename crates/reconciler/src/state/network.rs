@@ -14,6 +14,8 @@ const TIMEOUT_FACTOR: u32 = 8;
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// A node counts as congested for this long after a volume has waited for its egress window.
 const CONGESTION_DURATION: Duration = Duration::from_secs(3);
+/// A node whose CPUs are this busy counts as short of CPU for `CONGESTION_DURATION`.
+const SATURATED_CPU_PERCENT: u32 = 90;
 
 #[derive(Default)]
 struct NodeConditions {
@@ -21,6 +23,7 @@ struct NodeConditions {
     round_trip: RecentDelay,
     heartbeat_lateness: RecentDelay,
     congested_until: Timestamp,
+    short_of_cpu_until: Timestamp,
 }
 
 #[derive(Default)]
@@ -29,11 +32,16 @@ pub(crate) struct NetworkConditions {
     common_delay: RecentDelay,
     /// Until then congestion is common in the fleet.
     fleet_congested_until: Timestamp,
+    /// Until then most nodes are short of CPU.
+    fleet_short_of_cpu_until: Timestamp,
 }
 
 impl NetworkConditions {
     pub fn record_statistics(&mut self, now: Timestamp, id: NodeId, statistics: &NodeStatistics) {
         let node = self.nodes.entry(id).or_default();
+        if statistics.busy_cpu_percent >= SATURATED_CPU_PERCENT {
+            node.short_of_cpu_until = now + CONGESTION_DURATION;
+        }
         for sample in &statistics.health_samples {
             node.round_trip.record_delay(now, Duration::from_micros(sample.common_round_trip_us.into()));
             if sample.is_egress_limited {
@@ -54,6 +62,10 @@ impl NetworkConditions {
         };
         self.common_delay = RecentDelay::new(now, find_common_value(self.nodes.values().map(get_delay)));
         self.fleet_congested_until = find_common_value(self.nodes.values().map(|node| node.congested_until));
+        let mut times = Vec::from_iter(self.nodes.values().map(|node| node.short_of_cpu_until));
+        times.sort_unstable();
+        self.fleet_short_of_cpu_until =
+            times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default();
     }
 
     /// Returns the recent peak of the delay that is common in the fleet, or else on the links of one of `nodes`.
@@ -69,6 +81,10 @@ impl NetworkConditions {
 
     pub fn is_node_congested(&self, now: Timestamp, id: NodeId) -> bool {
         self.nodes.get(&id).is_some_and(|node| now < node.congested_until)
+    }
+
+    pub fn is_fleet_short_of_cpu(&self, now: Timestamp) -> bool {
+        now < self.fleet_short_of_cpu_until
     }
 
     pub fn is_fleet_congested(&self, now: Timestamp) -> bool {

@@ -71,6 +71,7 @@ pub struct ModelNode {
     pub blocked_sources: Vec<usize>,
     /// If set, each heartbeat reports a full egress window and this round trip.
     pub congested_round_trip: Option<Duration>,
+    pub busy_cpu_percent: u32,
     /// By how many epochs its replicas are fenced beyond their records.
     pub fence_lead: u64,
     pub is_shutdown_permitted: bool,
@@ -558,6 +559,7 @@ impl Model {
             });
             let statistics = NodeStatistics {
                 health_samples: Vec::from_iter(sample.into_iter().chain(congestion)),
+                busy_cpu_percent: self.nodes[index].busy_cpu_percent,
                 disk_health: self.nodes[index].disk_health,
                 disk_space: self.nodes[index].disk_space,
                 connected_hosts: self.nodes[index].stalled_connections.clone(),

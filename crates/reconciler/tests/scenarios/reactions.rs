@@ -125,3 +125,18 @@ fn slow_target_leaves_once_a_destination_is_no_longer_congested() {
     model.run_for(Duration::from_secs(5));
     assert_eq!(model.get_volume().target_node, get_name(2));
 }
+
+#[test]
+fn late_disk_gets_no_verdict_while_most_nodes_are_short_of_cpu() {
+    for (busy_count, expected_verdict_count) in [(4, 1), (7, 0)] {
+        let mut model = create_fleet(12, 120);
+        for index in 0..12 {
+            model.change_node(index, |node| {
+                node.busy_cpu_percent = if index < busy_count { 98 } else { 50 };
+                node.disk_latency = Some(Duration::from_millis(if index == 0 { 60 } else { 1 }));
+            });
+        }
+        model.run_for(Duration::from_secs(6));
+        assert_eq!(count_events(&model, "node-degraded"), expected_verdict_count, "{busy_count} busy nodes");
+    }
+}

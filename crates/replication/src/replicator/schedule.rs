@@ -17,7 +17,7 @@ use crate::{ConnectionId, Reply};
 pub(crate) const MAX_OVERTAKE_DURATION: Duration = Duration::from_millis(250);
 /// The same while the egress window is full. One turn of all its busy volumes can exceed the shorter limit, and
 /// light volumes would then wait for each of them.
-const MAX_EGRESS_OVERTAKE_DURATION: Duration = Duration::from_millis(1500);
+const MAX_EGRESS_OVERTAKE_DURATION: Duration = Duration::from_secs(1);
 /// While the egress window is full, copies get one byte in this many.
 const BYTES_PER_COPY_BYTE: u64 = 4;
 /// One copy is sent in this time at least, so that its requester does not time out.

@@ -37,6 +37,8 @@ const MIN_SIZE_DIVISOR: usize = 4;
 const TURN_DIVISOR: usize = 32;
 /// All links may have this many times the size in flight, because entries also wait for the peers' queues and disks.
 const LINK_LIMIT_FACTOR: usize = 3;
+/// One link may have this many times the smallest size in any case, or a large write would send one part at a time.
+const MIN_LINK_LIMIT_FACTOR: usize = 2;
 
 /// Aligned so that shards share no cache line.
 #[derive(Debug, Default)]
@@ -156,7 +158,8 @@ impl EgressWindow {
     pub fn get_link_limit(&self, busy_link_count: usize) -> usize {
         match self.get_size_bytes() {
             UNLIMITED_BYTES => usize::MAX,
-            size_bytes => (size_bytes * LINK_LIMIT_FACTOR / busy_link_count.max(1)).max(self.min_bytes),
+            size_bytes => (size_bytes * LINK_LIMIT_FACTOR / busy_link_count.max(1))
+                .max(self.min_bytes * MIN_LINK_LIMIT_FACTOR),
         }
     }
 
