@@ -133,9 +133,11 @@ fn late_disk_gets_no_verdict_while_most_nodes_are_short_of_cpu() {
         for index in 0..12 {
             model.change_node(index, |node| {
                 node.busy_cpu_percent = if index < busy_count { 98 } else { 50 };
-                node.disk_latency = Some(Duration::from_millis(if index == 0 { 60 } else { 1 }));
+                node.disk_latency = Some(Duration::from_millis(1));
             });
         }
+        model.run_for(Duration::from_secs(10));
+        model.change_node(0, |node| node.disk_latency = Some(Duration::from_millis(60)));
         model.run_for(Duration::from_secs(6));
         assert_eq!(count_events(&model, "node-degraded"), expected_verdict_count, "{busy_count} busy nodes");
     }
