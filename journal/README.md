@@ -73,6 +73,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [The structure of the node](node-structure.md)
 - [Threads, wake-ups and the allocator](shard-threads.md)
 - [epoll against io_uring](io-uring.md)
+- [Which thread submits disk I/O](disk-submission.md)
+- [The cost of a request](request-cost.md)
 - [Does a node's memory grow?](node-memory.md)
 - [Shutdown order under systemd](shutdown-order.md)
 

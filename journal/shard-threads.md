@@ -68,3 +68,24 @@ mimalloc took a write from 23.2 to 24.9 µs down to 19.7 to 20.8 µs (two runs e
 ## What remains
 
 Writes still cost 30 µs. Each replica copies a block three times after the socket (out of the receive buffer, into the frame, into the log) and once more into the file, and writes metadata for it. No single entry of the profile exceeds 7%. Reaching 10 µs needs a write path without the second write, not tuning.
+
+## Fewer threads than shards
+
+**Problem.** With a real node's load, 6,700 IOPS over four shards, each thread slept between almost all events and woke with cold caches. One shard was 41% cheaper than four. But the shard count is fixed when a disk is formatted, and one thread cannot carry a peak.
+
+| Option | Outcome |
+|---|---|
+| An epoll instance for each shard, inside one for each thread | Not built. Each wake-up would make two `epoll_wait` calls |
+| One epoll instance, and any thread runs any shard | Not built. A busy node's shards would change cores all the time |
+| An epoll instance for each thread, and a move registers all sockets anew | Not built. A shard has about 850 sockets, so each move would be a pause of milliseconds |
+| **The same, but each socket follows at its next event** (a19be115) | A move takes constant time. The old thread forwards one event for each socket |
+
+**A wrong guess: the load.** The first version split a thread at 75% of a core. A thread that is 47% busy at 2,000 IOPS is only 82% busy at 6,700, because a longer round shares its wake-up and its cache misses among more events. So that version ran two threads at the real load, and gained 11% (225 to 200 µs), against 26% at 2,000 IOPS (311 to 230 µs). What an event waits for is the rest of the current round, so a thread now splits only if its rounds are long too. A merge is a trial, whose interval doubles each time that a split undoes it.
+
+The load is the smaller of the busy time and the CPU time. A thread that is preempted on a saturated machine therefore does not split, which would only add wake-ups.
+
+[request-cost.md](request-cost.md) has the limits that were tried.
+
+**The hop between shards.** Moving a host's association to its volume's shard had gained 8% in a prototype. It was not built. Between the shards of one thread the hop is a push to a vector and a short iteration, with no wake-up. Between two busy threads it is a pipeline, which raises one volume's rate.
+
+**Links in turn.** A shard read `TCP_INFO` of every link that had sent, every 90 ms. With 299 peers that is about 400 system calls, during which the thread's other shards would now wait too. It samples 64 links at a time. This is counted, not measured.

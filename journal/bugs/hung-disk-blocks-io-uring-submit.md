@@ -4,7 +4,7 @@
 
 **Cause.** Linux issues a direct request inline, and sleeps while the device has no free tag.
 
-**Fix.** Each ring has a thread that submits for it. The shard still takes the completions.
+**Fix.** Each ring has a thread that submits for it. The shard still takes the completions. [Later](../disk-submission.md), a standby let the shard submit small batches again.
 
 **Rejected.** A limit below `nr_requests` fails when another program, partition or logical volume fills the same queue. `IOSQE_ASYNC` uses workers that all rings of a thread share.
 
