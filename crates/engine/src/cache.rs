@@ -91,17 +91,18 @@ impl Cache {
         (cached.stamp == stamp && cached.checksum == checksum).then_some(&cached.data)
     }
 
-    /// `create_data` must return a buffer of one block, because a slice would retain its whole buffer.
+    /// Copies `data`, because a slice would retain its whole buffer, and mimalloc takes 8 KiB for an aligned block.
     pub fn insert_block(
         &mut self,
         map: MapId,
         block: u64,
         stamp: SequenceNumber,
         checksum: u32,
-        create_data: impl FnOnce() -> Bytes,
+        data: &[u8],
     ) {
         if self.has_block_capacity {
-            self.blocks.insert((map, block), CachedBlock { stamp, checksum, data: create_data() });
+            self.blocks
+                .insert((map, block), CachedBlock { stamp, checksum, data: Bytes::copy_from_slice(data) });
         }
     }
 }

@@ -366,15 +366,7 @@ impl Query {
                 }
             }
             if self.kind.is_immediate() && get_length(&self.blocks) <= MAX_CACHED_READ_BLOCKS {
-                let own_buffer = self.fetched.get(&address).filter(|buffer| buffer.len() == BLOCK_SIZE);
-                let create_data = || own_buffer.cloned().unwrap_or_else(|| Bytes::copy_from_slice(data));
-                context.devices.cache.insert_block(
-                    self.map,
-                    piece.blocks.start,
-                    piece.stamp,
-                    checksum,
-                    create_data,
-                );
+                context.devices.cache.insert_block(self.map, piece.blocks.start, piece.stamp, checksum, data);
             }
         }
         is_intact

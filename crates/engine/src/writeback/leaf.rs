@@ -125,10 +125,7 @@ impl LeafBuilder {
                         // A copy would displace the blocks that hosts use.
                         && !change.is_conditional
                     {
-                        context
-                            .devices
-                            .cache
-                            .insert_block(self.map, block, stamp, checksum, || Bytes::copy_from_slice(&data));
+                        context.devices.cache.insert_block(self.map, block, stamp, checksum, &data);
                     }
                     // A snapshot map's block may have a write of this checkpoint in flight.
                     if let Some(address) = old_address.take_if(|_| !displacement.is_snapshot_map()) {
