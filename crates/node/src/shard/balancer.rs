@@ -10,7 +10,7 @@ use voldrain_types::Timestamp;
 /// A thread passes half of its load to an unused one if it uses more than this fraction of a core, and its rounds are
 /// longer than `SPLIT_ROUND_DURATION`. The load alone says little, because the cost of an event falls as rounds grow.
 const SPLIT_LOAD: f64 = 0.75;
-const SPLIT_ROUND_DURATION: Duration = Duration::from_micros(300);
+const SPLIT_ROUND_DURATION: Duration = Duration::from_micros(500);
 /// The time constant of the averages that are compared with those limits.
 const TIME_CONSTANT: Duration = Duration::from_millis(30);
 /// Two threads are merged if the sum of their loads is below `SPLIT_LOAD`. They are also merged if it is below this,
