@@ -1,0 +1,84 @@
+# The cost of a request
+
+**Problem.** With a real node's load, half of a request's CPU time was our own code, which [the journal had blamed on wake-ups and TCP](shard-threads.md). A prototype with the same messages and no logic cost 63 µs where 0.4.0 cost 175. The goal was half of 0.4.0's cost on tmpfs, and 0.6 times on a disk with TLS, with no higher p99.
+
+## Method
+
+Three nodes with four shards each had a real node's share: 450 replicas and 6,700 IOPS of 4 KiB, 70% reads. They had two peers, not 299. The CPU time is that of all their threads, over 6 or 10 s.
+
+```sh
+voldrain bench io --no-disk --seed 1 --shapes open-loop --nodes 3 --shards 4 --volumes 450 --hosts 400 --volume-size 1MiB \
+    --iops 20100 --workers 2 --dir /dev/shm
+# On a disk: --dir DIRECTORY --tls --node-setting cache_size=16MiB
+```
+
+Each comparison alternated with 0.4.0 three times, on a virtual machine with 32 AMD EPYC cores and ext4 on a virtio disk. Three such clusters ran at once, on 10 to 12 cores each. In some rounds the machine waited for its host for up to a fifth of the time. Median latency then rose to 2 to 48 ms on both sides, and batching made requests look cheaper, down to 84 µs. The tables leave those runs out, so some ranges cover two runs.
+
+## Each change
+
+Temporary switches in one binary gave most of these pairs. Compare within a row.
+
+| Change | Without, µs | With, µs | Gain |
+|---|---|---|---|
+| [Threads that follow the load](shard-threads.md#fewer-threads-than-shards), split by load alone | 222 to 245 | 193 to 202 | 11% |
+| Split only at rounds of 0.6 ms, against 0.15 ms | 169 to 180 | 137 to 147 | 19% |
+| Iterations that skip the replicator and the stores | 164 to 187 | 163 to 174 | Within the noise. One pair on a Xeon: 127 to 117 |
+| [Disk I/O submitted by the shard](disk-submission.md), on the disk | 241 to 245 | 214 | 12% |
+| Profile-guided optimization with thin LTO | 175 to 185 | 126 to 132 | 29% |
+| The same on the disk | 218 to 224 | 184 to 185 | 17% |
+| Transparent huge pages for the heap | 126 to 132 | 116 to 119 | 9%, for 45 MiB a node |
+| The same on the disk | 184 to 185 | 168 to 171 | 8% |
+| Aligned buffers for large messages, for each 1 MiB write | 2,630 to 2,660 | 2,360 to 2,510 | 8% |
+
+A faster binary also stays on one thread for more of the time, which is a part of the gains of the optimized build and of huge pages. Reusing the log's vectors, `send` for TLS records, and keeping large reads out of the cache were not measured alone.
+
+## Together
+
+| Build | Split at | tmpfs, µs | Read p50; p99, ms | Disk and TLS, µs | Read p50; p99, ms |
+|---|---|---|---|---|---|
+| 0.4.0, release profile | | 213 to 242 | 0.56 to 0.91; 1.9 to 4.9, once 27 | 291 to 295 | 1.0 to 1.1; 3.3 to 4.0 |
+| Release profile | 0.3 ms | 175 to 185 | 0.56 to 0.62; 2.1 to 2.5 | 218 to 224 | 0.68 to 0.76; 1.7 to 3.1 |
+| Optimized | 0.2 ms | 146 to 155 | 0.46 to 0.50; 1.9 to 2.0 | | |
+| Optimized | 0.3 ms | 126 to 132 | 0.52; 2.0 to 2.2 | 184 to 185 | 0.57 to 0.59; 1.7 to 1.8 |
+| Optimized | 0.6 ms | 110 to 115 | 0.42 to 0.49; 1.8 | | |
+| Optimized, huge pages | 0.3 ms | 116 to 119 | 0.48 to 0.50; 1.6 to 1.7 | 168 to 171 | 0.59 to 0.60; 1.7 to 1.8 |
+
+The release has huge pages, and splits at 0.5 ms. With `--hosts 149`, most requests cross between shards: 0.4.0 took 222 to 243 µs, and the optimized build 116 to 126.
+
+**The trade-off.** One thread is cheapest, and has the best p99 while it is under about 80% busy. Without the optimized build and huge pages, this machine's one thread was 81 to 83% busy, and had a p99 of 2.5 to 2.7 ms against 1.7 to 2.2 ms for 0.4.0. Two threads had 1.4 to 1.5 ms.
+
+On four cores of a Xeon, the released settings took 98 to 101 µs against 148 to 150, with a read p50 of 0.19 ms against 0.43 ms. The twelve threads of 0.4.0 queue for those cores, which batches their work.
+
+## The optimized build
+
+`packaging/build-binary` trains on a patch cycle with the applications' mix and TLS, and on closed loops of 4 KiB and 1 MiB. It never runs the load above, but its closed loops resemble those of [one volume](#one-volume).
+
+- A benchmark ends its daemons with SIGKILL, so the counters are mapped to their files. `llvm-profdata` calls such a file truncated unless value profiling is off.
+- Fat LTO had used over 9 CPU-minutes on the instrumented binary when it was stopped, so the `dist` profile has thin LTO. The whole script takes 6.5 minutes on 32 cores. Fat LTO with a profile was not measured.
+- Debian's `llvm-22` reads the profiles of Rust 1.95.
+
+## One volume
+
+The benchmark's host and volume are on one shard, so one thread does all the work. With four shards, three of four pairs are not, and get two threads.
+
+| tmpfs | 0.4.0 | Optimized | With the host on another shard | Goal, times 0.4.0 |
+|---|---|---|---|---|
+| 4 KiB reads, thousands a second | 127 to 131 | 134 to 145; with huge pages 187 to 194 | 149 to 159 | 1.55 |
+| 4 KiB writes | 59 to 72 | 51 to 71 | 68 to 91 | 1.37 |
+| 1 MiB reads, MiB/s | 988 to 1,432 | 1,359 to 1,408 | 1,870 to 2,413 | 1.28 |
+| 1 MiB writes | 600 to 752 | 618 to 1,042 | 757 to 817 | 1.39 |
+
+These runs of 1.5 s vary widely, and 0.4.0 was not measured with the host on another shard. No goal is shown to be met.
+
+## What stands in the way
+
+- **1 MiB reads** are 73% kernel time on the one thread: the copy from tmpfs, the copy to the socket, and the zeroing of the socket's pages. Checksums are 9%.
+- **4 KiB writes** are hashed and copied twice on each replica, for the log and at writeback. Those are about 14% of the profile, the cache's insertion 4%, and tmpfs about 17%.
+- **Small requests** are still half our code, in which no function exceeds 3% and all copies and allocations together are 6%. TCP is 25%, and sleeping and waking 11%.
+- **Packets did not fall.** A request has 6.3 with two peers, and 8.9 on sparse links (12 nodes at 250 IOPS each), as in 0.4.0. Each reply gets an acknowledgement of its own unless the next request follows within the delayed-ACK timer, which [the low minimum RTO](lost-packets.md) bounds. With `tbf` at about 17,000 packets a second and a queue of 300 ms, those nodes sent 10.2 and 11.5 for each completed request, against 8.2 for 0.4.0 with 90 failovers. Messages for different links cannot share a packet, so it needs one link for each pair of nodes instead of one for each pair of shards, or barriers that wait for the previous reply.
+
+## Wrong guesses
+
+- Skipping idle state machines looked like a tenth of the profile. Much of that is the first cache miss after a wake-up, which the next function then takes.
+- Huge pages had been within the noise with a thread for each shard.
+- The cache shared the buffer of a one-block read, to save a copy (19d8b5fb). mimalloc takes 8 KiB for an aligned block of 4 KiB, so a node that read 256 MiB grew from 215 to 385 MiB, and that was reverted. The optimized runs above still had it. The log's single blocks have the same overhead, which a slab of aligned pages would remove.
