@@ -25,7 +25,10 @@ fn list_allowed_changes(identity: &str) -> Vec<&'static str> {
             "cordon uncordon drains evacuate rebalance rebalance-replicas background rollouts \
              rollouts/{label}/actions volume/move volume/move-replica volume/verify"
         }
-        "volumes/local" => "apply volumes volume volume/grow volume/attach volume/detach volume/verify",
+        "volumes/local" => {
+            "apply volumes volume volume/grow volume/attach volume/detach volume/verify \
+             volume/start-transfer volume/end-transfer"
+        }
         _ => "",
     };
     paths.split_whitespace().collect()
