@@ -12,10 +12,17 @@ define_string_enum! {
     }
 }
 
+const HOST_NQN_PREFIX: &str = "nqn.2026-01.org.voldrain:";
+
 impl TransferKind {
     /// Returns the NQN of the temporary host. It is the same for every attempt, so a new one finds an interrupted one.
     pub fn get_host_nqn(self, volume: &Volume) -> String {
-        format!("nqn.2026-01.org.voldrain:{self}:{}", volume.uuid)
+        format!("{HOST_NQN_PREFIX}{self}:{}", volume.uuid)
+    }
+
+    /// Returns `None` unless `host_nqn` is that of a temporary host.
+    pub fn from_host_nqn(host_nqn: &str) -> Option<Self> {
+        host_nqn.strip_prefix(HOST_NQN_PREFIX)?.split_once(':')?.0.parse().ok()
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use voldrain_api::{ApiError, ErrorKind, VolumeSpec};
+use voldrain_api::{ApiError, ErrorKind, TransferKind, VolumeSpec};
 use voldrain_types::VolumeId;
 
 use crate::state::{ClusterState, Priority};
@@ -16,14 +16,25 @@ fn quote_argument(text: &str) -> String {
     shlex::try_quote(text).expect("a valid NQN has no NUL").into_owned()
 }
 
-/// Refuses `spec` if it would leave several hosts on a volume that is not shared.
+/// Refuses `spec` if it would leave several hosts on a volume that is not shared, or a host beside an import or export.
 pub fn check_writers(spec: &VolumeSpec, is_shared: bool, attached: &[&str]) -> Result<(), ApiError> {
     let listed = BTreeSet::from_iter(spec.hosts.iter().map(String::as_str));
     let hosts = Vec::from_iter(&listed | &BTreeSet::from_iter(attached.iter().copied()));
-    if spec.shared.unwrap_or(is_shared) || hosts.len() <= 1 {
+    if hosts.len() <= 1 {
         return Ok(());
     }
     let name = &spec.name;
+    if let Some((kind, nqn)) = hosts.iter().find_map(|nqn| Some((TransferKind::from_host_nqn(nqn)?, nqn))) {
+        let message = format!(
+            "it can have no other host during an {kind}. Let the {kind} end, or repeat it if it was interrupted. \
+             To give it up, run `voldrain detach {name} --host {}`",
+            quote_argument(nqn)
+        );
+        return Err(ApiError::new(ErrorKind::Unsafe, message));
+    }
+    if spec.shared.unwrap_or(is_shared) {
+        return Ok(());
+    }
     let message = match (attached, listed.first()) {
         ([current], Some(next)) if listed.len() == 1 => format!(
             "it is attached to {current} and is not shared. To move it, unmount it there and run \

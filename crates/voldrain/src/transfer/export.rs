@@ -25,12 +25,11 @@ pub async fn export_volume(client: &Client, name: &str, path: &Path) -> Result<S
     let size_bytes = volume.size_bytes;
     let mut file = (path.as_os_str() != "-").then(|| ExportFile::open(path, size_bytes)).transpose()?;
     let session = Session::start(client, &volume, TransferKind::Export, size_bytes).await?;
-    // Another host can write to a shared volume between two attempts.
-    let can_resume = file.as_ref().is_some_and(ExportFile::can_resume) && !volume.shared;
+    let can_resume = file.as_ref().is_some_and(ExportFile::can_resume);
     let copy = async {
         let attachment = session.attachment.clone();
         let source = Source { subsystem_nqn: attachment.subsystem_nqn, nsid: attachment.nsid, size_bytes };
-        let start = file.as_mut().map_or(Ok(0), |file| file.start(source, can_resume))?;
+        let start = file.as_mut().map_or(Ok(0), |file| file.start(source))?;
         session.record_progress(start, 0);
         let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
         let (result_sender, result) = oneshot::channel();

@@ -67,6 +67,9 @@ impl ExportFile {
             Ok(file_type) if !file_type.is_file() => {
                 bail!("{name} is neither a regular file nor a block device; pass - to write to a pipe")
             }
+            _ if path.as_os_str().as_encoded_bytes().ends_with(b"/") => {
+                bail!("{name} ends with a slash, expected the name of a file")
+            }
             _ => {
                 // A symbolic link keeps pointing to the image.
                 let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
@@ -97,15 +100,14 @@ impl ExportFile {
     }
 
     /// Returns the offset at which to continue, which is 0 unless an earlier export of `source` has left a part.
-    pub fn start(&mut self, source: Source, can_resume: bool) -> Result<u64> {
+    pub fn start(&mut self, source: Source) -> Result<u64> {
         self.progress.source = source;
         let Some(path) = &self.path else { return Ok(0) };
         let saved = fs::read(path.with_added_extension("progress")).ok();
         let saved = saved.and_then(|bytes| serde_json::from_slice::<Progress>(&bytes).ok());
         let file_bytes = self.file.metadata()?.len();
-        let is_valid = |saved: &Progress| {
-            can_resume && saved.source == self.progress.source && saved.durable_bytes <= file_bytes
-        };
+        let is_valid =
+            |saved: &Progress| saved.source == self.progress.source && saved.durable_bytes <= file_bytes;
         self.written_bytes = saved.filter(is_valid).map_or(0, |saved| saved.durable_bytes);
         // The former progress must not outlast the data that it describes.
         self.write_checkpoint()?;

@@ -44,6 +44,8 @@ pub struct Image {
     metadata: std::fs::Metadata,
     /// `None` for a pipe.
     pub size_bytes: Option<u64>,
+    /// Whether `file` is a regular file whose offsets equal those of the image.
+    can_skip_holes: bool,
     first_chunk: Option<Vec<u8>>,
 }
 
@@ -58,9 +60,14 @@ impl Image {
         };
         let metadata = file.metadata()?;
         let is_device = metadata.file_type().is_block_device();
-        let size_bytes = (is_device || metadata.is_file())
-            .then(|| file.seek(SeekFrom::End(0)).and_then(|size| file.rewind().map(|()| size)))
-            .transpose()?;
+        let (mut size_bytes, mut can_skip_holes) = (None, false);
+        if is_device || metadata.is_file() {
+            // Another program may have consumed the start of stdin, such as a header.
+            let start_offset = file.stream_position()?;
+            size_bytes = Some(file.seek(SeekFrom::End(0))?.saturating_sub(start_offset));
+            file.seek(SeekFrom::Start(start_offset))?;
+            can_skip_holes = metadata.is_file() && start_offset == 0;
+        }
         let first_chunk = read_chunk(&mut file).with_context(|| format!("cannot read {name}"))?;
         ensure!(!first_chunk.is_empty(), "{name} is empty");
         if let Some((_, format, remedy)) =
@@ -70,7 +77,7 @@ impl Image {
         {
             bail!("{name} is {format}, expected a raw image; {remedy}, or pass --raw");
         }
-        Ok(Self { file, metadata, size_bytes, first_chunk: Some(first_chunk) })
+        Ok(Self { file, metadata, size_bytes, can_skip_holes, first_chunk: Some(first_chunk) })
     }
 
     /// Sends the segments in order. The last block is padded with zeros.
@@ -121,7 +128,7 @@ impl Image {
 
     /// Moves to the first block from `offset_bytes` on that may have data, and returns its offset.
     fn skip_hole(&mut self, offset_bytes: u64) -> Result<u64> {
-        if !self.metadata.is_file() {
+        if !self.can_skip_holes {
             return Ok(offset_bytes);
         }
         let data_offset = match rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Data(offset_bytes)) {

@@ -1,6 +1,7 @@
 //! `import` and `export`.
 
 use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Stdio;
 
@@ -135,6 +136,7 @@ async fn bad_input_is_refused_and_changes_nothing() {
         ("import v cluster", "cannot read cluster"),
         ("import other image", "not found"),
         ("export v cluster", "neither a regular file nor a block device"),
+        ("export v missing/", "ends with a slash"),
         ("export v missing/image", "cannot create"),
     ] {
         workspace.run(arguments).await.expect_error(message);
@@ -155,4 +157,27 @@ async fn stream_that_exceeds_the_volume_fails() {
     child.stdin.take().unwrap().write_all(&generate_bytes(MIB + 4096, 7)).await.unwrap();
     let outcome = wait_for_outcome(child).await.expect_exit_code(1);
     assert!(outcome.stderr.contains("voldrain grow"), "{}", outcome.stderr);
+}
+
+#[tokio::test]
+async fn interrupted_import_keeps_other_hosts_out_of_a_shared_volume() {
+    let workspace = start_cluster("", "1MiB --shared").await;
+    let mut child =
+        workspace.build_command(BINARY).args(["import", "v", "-"]).stdin(Stdio::piped()).spawn().unwrap();
+    child.stdin.take().unwrap().write_all(&generate_bytes(MIB + 4096, 8)).await.unwrap();
+    wait_for_outcome(child).await.expect_exit_code(1);
+    let outcome = workspace.run(&format!("attach v --host {HOST_NQN}")).await.expect_exit_code(3);
+    assert!(outcome.stderr.contains("during an import"), "{}", outcome.stderr);
+}
+
+#[tokio::test]
+async fn import_starts_at_the_file_offset_of_stdin() {
+    let workspace = start_cluster("", "2MiB").await;
+    let contents = generate_bytes(2 * MIB + 512, 9);
+    workspace.write_file("image", &contents);
+    let mut file = File::open(workspace.get_path("image")).unwrap();
+    file.seek(SeekFrom::Start(512)).unwrap();
+    let child = workspace.build_command(BINARY).args(["import", "v", "-"]).stdin(file).spawn().unwrap();
+    wait_for_outcome(child).await.expect_exit_code(0);
+    assert!(export_volume(&workspace).await == contents[512..]);
 }
