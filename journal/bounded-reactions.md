@@ -1,0 +1,34 @@
+# One rule for every automatic reaction
+
+**Problem.** With 2 million IOPS offered, the controller excluded up to 136 of 300 nodes and made 1,600 failovers a second. Any two failed links of 299 condemned a node, a link failed after one silent second, and nothing
+limited the sum. [The egress window](egress-window.md#each-cure-alone) has each cure's gain.
+
+## Evidence
+
+| Option | Verdict |
+|---|---|
+| A fixed grace period of 1.5 s for failed links, as in a prototype | A cut link paused I/O for 1,766 ms instead of 610 |
+| No link verdict while failures are widespread | A dead rack looks the same, and the first half second of congestion looks like one dead node |
+| Timeouts from the slowest peer's round trip | With 299 peers under steal, one is always slow, so every timeout would be long |
+| **Timeouts from the delay of what has arrived, at the tenth of the peers or nodes that is slowest** | A queue delays replies before any timeout expires. A dead node or a cut link delays none, so those keep their fast reaction |
+
+A node is blamed for failed links if a tenth of its peers fail, and twice as many as the median node's. Two links that stay cut suffice too, or a small cluster that is split in half would never decide.
+
+**Wrong guess:** that the window and the timeouts would also cure a shortage of CPU. With 30 nodes on 32 saturated cores, three runs still had 183 to 622 failovers, against 0 to 1,041 for 0.4.0. They came from one to five statistical
+verdicts: on a saturated machine some node is always an outlier, and looks exactly like one with a CPU quota. What differs is whether the others have time to spare, so nodes now report that.
+
+## The budget
+
+It is a token bucket that covers one faulty node in 100, because the existing caps on verdicts do not cover drops that single targets ask for. Facts are exempt: an offline or restarted node, and a failed or hung disk.
+So is a volume that has stopped serving, because no reaction can make it worse, and a wait would break the bound on pauses. The second step of an admitted failover is therefore exempt too. In the model, 180 tokens
+allowed 401 reactions when a third of the nodes looked slow at once.
+
+## Real failures during congestion
+
+One run each at 24 Mbit/s, on four cores.
+
+| Fault | Reaction | Worst pause |
+|---|---|---|
+| A node loses power | Offline after 2.1 s; its 62 targets fail over, and no other | 7.2 s, on another node's busy volume |
+| One link is cut | 8 drops and 10 switchovers | 8.2 s. The grace period was then limited to 2.5 s |
+| One node, or four, limited to 12 Mbit/s | None | 3.7 s; 5.1 s |

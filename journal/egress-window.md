@@ -1,0 +1,74 @@
+# One egress window for a node
+
+**Problem.** On 300 machines, queues exceeded the fixed timeouts, and each failover added traffic. One machine shows the same when each of 24 nodes may
+send 12 Mbit/s behind a queue of 1 s, under a load that needs 24: 4,409 failovers, 613 I/O errors, a pause of 32 s and 51% goodput. The windows of the
+links bound one link each. With 299 links, and with read data outside any window, nothing bounded the queue that heartbeats share.
+
+**Method.** [The benchmarks](../docs/benchmarks.md#congestion) describe the rig. Each row is one run on four AMD EPYC cores and tmpfs, of a machine that
+was compiling (load average 80 to 150). Steal was not recorded. Pauses vary by 2 s between runs, so only large differences count.
+
+## Each cure alone
+
+At 12 Mbit/s, with temporary switches in one build. The client's pushback was on in all but the first row.
+
+| Cure | Failovers | Deltas | I/O errors | Pause, s | Goodput, % |
+|---|---|---|---|---|---|
+| None (0.4.0) | 4,409 | Not recorded | 613 | 32 | 51 |
+| The window | 63 | 0 | 0 | 7.1 | 85 |
+| Timeouts that follow the round trip | 63 | 0 | 1 | 26.8 | 92 |
+| [The controller's rule](bounded-reactions.md) | 1,345 | 649 | 149 | 31.1 | 69 |
+| All three | 0 | 0 | 0 | 9.2 | 86 |
+
+The window bounds the pause, the timeouts keep the goodput, and the rule removes the last node's 63 failovers. The rule alone bounds little, because a volume
+whose target has given up does not wait for the budget.
+
+## The clock
+
+Hosts do not acknowledge read data, so the window needs another way to learn what has left.
+
+| Option | Verdict |
+|---|---|
+| Poll each socket's backlog with `SIOCOUTQ`, as a prototype did | A system call for each of 3,400 connections that has sent. A stalled peer holds part of the window unless a heuristic removes it, and the simulator cannot run it |
+| A rate limit that follows the delay | Without a clock it keeps sending while the queue grows |
+| **The reply to any barrier confirms all that was sent before it** | No system call and no new message. The fastest peer moves the clock, so a stalled one holds nothing. It limits only a queue that is really shared |
+
+A read is charged when it starts. Under congestion its barrier has been answered by then, so its data follows after one disk latency. Each shard has its own clock and an equal share,
+and may use what the others leave. Shards share three things: their bytes in flight, the size, and a lock that nobody waits for.
+
+## Steps and wrong guesses
+
+| Step, each on top of the last | Errors | Pause, s | Goodput, % | Median queue, ms |
+|---|---|---|---|---|
+| Target 50 ms; bytes expire after twice the delay | 103, 117 | 30, 28 | 92 | 250 |
+| Expired bytes still give a sample | 69 | 10.8 | 90 | 110 |
+| Expiry after 1 s; a limit for each link; pushback in the client | 0 | 9.5, 10.6 | 86 | 50 |
+| Target 100 ms; a turn of a 32nd of the size | 0 | 6.8 | 93 | 60 |
+| Target 80 ms; the busy links share the limit | 0 | 8.1 | 90 | 60 |
+| Overtaking for 1 s instead of 1.5; twice the links' floor; the limit ends when quiet | 0 | 9.2 | 86 | 60 |
+
+- **That a window needs no samples once its bytes have expired.** When the delay jumped above the expiry, no reply found a transmission, the size grew with time, and the queue reached 1 s.
+- **That the shared queue holds the backlog.** Linux lets a socket have about two packets in the queueing discipline. `ss` showed 2 segments unacknowledged beside 200 KB unsent, so a link carried
+  about 180 KB/s whatever its congestion window. Barriers on idle links overtake that backlog. The links therefore need a limit of their own, and a write of 256 KiB takes seconds, which is the longest pause.
+- **That a false alarm is cheap.** On 32 cores at 76% load, the slowest request before any fault took 0.2 to 2.9 s, where 0.4.0 had 40 to 120 ms in earlier runs. The likely cause: one late barrier set the smallest
+  size, and only time lifted it. The limit now ends after 30 ms of prompt replies.
+- **That one late sample at the smallest size proves a foreign queue.** Data that had waited in sockets produced such samples, and the target ratcheted to 280 ms. The proof now takes 1.5 s.
+
+## Pushback
+
+A node returns a command after 9.5 s, and Linux restarts its timeout with the retry. Two waits had no such bound:
+
+- Read data in a connection's transmit queue. It is now withdrawn after 5 to 10 s.
+- The client library counted `io_timeout` from the submission, and a returned command lost its turn on the node. A limit of 60 s gave the prototype 3,139 errors. It now gives none, with a pause of 9.8 s.
+
+A command that waits in the host's own socket is beyond the node's reach.
+
+## Handshakes
+
+45,000 volumes on 60 TLS nodes and two cores failed at 2,000 volumes, with over 170 nodes declared offline. A prototype needed both P-256 keys and a limit of two concurrent handshakes, and took 111 s.
+A limit on concurrency lets two dead peers block every link for 5 s. So starts are paced by the lateness of the thread's timers instead. With both changes, all volumes were healthy within 50 s, no node
+was offline, and `status` took at most 0.1 s. Their separate gains were not measured again.
+
+## Open
+
+With a queue of 20 ms the window hardly engages, because no barrier is late and packets are dropped instead. That run had no failover, no error and 93% goodput, but one link stalled for 24 s.
+The window would need the sender's drops as a second signal.
