@@ -43,10 +43,12 @@ pub fn are_records_saved(cluster: &ClusterState, revision: StoreRevision) -> boo
     count_saves(cluster, revision) >= candidates.take(QUORUM_SIZE).count()
 }
 
-/// Whether the loss of one machine with the store could lose the shared records of `revision`.
+/// Whether the loss of one machine with the store could lose the shared records of `revision`. That is not asked of
+/// a store with a node that has never run a later release than 0.2.0, which saved no records.
 pub fn lacks_quorum(cluster: &ClusterState, revision: StoreRevision) -> bool {
     let nodes = cluster.nodes.values().filter(|node| !node.record.disks.is_lost());
-    count_saves(cluster, revision) < nodes.take(QUORUM_SIZE).count()
+    count_saves(cluster, revision) < nodes.clone().take(QUORUM_SIZE).count()
+        && nodes.into_iter().all(|node| node.record.feature_level > 0)
 }
 
 fn choose_holders(cluster: &ClusterState) -> Vec<NodeId> {
