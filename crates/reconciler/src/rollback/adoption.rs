@@ -4,6 +4,7 @@
 
 use voldrain_api::limits::MAX_NQN_BYTES;
 use voldrain_types::control::{Hello, Inventory};
+use voldrain_types::quorum::has_spare_member;
 use voldrain_types::{MAX_NAME_BYTES, Member, NodeId, Role, StoreRevision, VolumeRecord};
 
 use super::reported::{copy_member_disks, get_version, list_reported_records};
@@ -266,6 +267,10 @@ fn replace_volume(cluster: &mut ClusterState, saved: StoredVolume, needs_all_nod
         record.target_node = source.node;
     }
     let has_lost_members = record.members.len() < saved.record.members.len();
+    // The remaining members may be too few to show that a demotion was possible.
+    if has_lost_members && saved.is_demotion_requested() && has_spare_member(&saved.record) {
+        record.lagging_nodes = record.iter_required_members().map(|member| member.node).collect();
+    }
     claim_namespaces(cluster, &mut record);
     if let Some(volume) = cluster.volumes.get(&id) {
         record.name = volume.get_record().name.clone();

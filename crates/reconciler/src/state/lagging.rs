@@ -50,6 +50,10 @@ impl Volume {
     /// or membership version. Its target may still use an earlier grant.
     pub(super) fn carry_lagging_nodes(&mut self, record: &mut VolumeRecord) {
         let before = self.get_record();
+        // A record that is adopted from a lost history has its own set.
+        if record.revision != before.revision {
+            return self.observed.lag = None;
+        }
         let ends_grants =
             record.min_copies > before.min_copies || before.allows_demotion && !record.allows_demotion;
         if ends_grants && before.allows_demotion {

@@ -230,3 +230,16 @@ fn demotion_is_allowed_only_once_every_node_is_upgraded() {
     assert!(model.request_demotion(2));
     assert!(model.store.values().any(|bytes| bytes[0] == 4), "release 0.4.0 could lead");
 }
+
+#[test]
+fn record_that_is_adopted_after_a_restore_keeps_its_own_lagging_set() {
+    let mut model = create_cluster(3);
+    let backup = model.store.clone();
+    model.drain(&[2], "patch", true);
+    model.wait_for_state(&[2], NodeState::Retired);
+    let epoch = model.get_volume().epoch;
+    model.restore_store(&backup);
+    model.wait_until("the volume has a new epoch", |model| model.read_stored_record().epoch.0 > epoch);
+    let record = model.read_stored_record();
+    assert_eq!((record.iter_required_members().count(), &record.lagging_nodes), (2, &Vec::new()));
+}
