@@ -96,6 +96,7 @@ export interface Volume {
   target_node: string;
   moving_to?: string;
   replicas: { node: string; role: string }[];
+  lag?: { nodes: string[] };
   attachments: { host_nqn: string }[];
   load_iops: number;
   max_iops?: number;

@@ -81,3 +81,12 @@ export function containsSearchText(text, search) {
 
 /** Orders node-2 before node-10. */
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
+/**
+ * Returns each replica's node, with its role unless it may lack acknowledged writes.
+ * @param {import("./api.js").Volume} volume
+ */
+export function listReplicaStates({ replicas, lag }) {
+  const lagState = lag?.nodes.length === 1 ? "lagging" : "unknown";
+  return replicas.map(({ node, role }) => ({ node, state: lag?.nodes.includes(node) ? lagState : role }));
+}

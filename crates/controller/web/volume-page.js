@@ -12,7 +12,7 @@ import {
   createTime,
 } from "./elements.js";
 import { createEventTable, describeEvent } from "./events.js";
-import { formatCount, formatDuration, formatSize } from "./format.js";
+import { formatCount, formatDuration, formatSize, listReplicaStates } from "./format.js";
 import { createMoveList, describeLongestWait, describeReducedRedundancy } from "./report.js";
 import { fetchJson, fetchReport } from "./requests.js";
 import { createHealthBadges, createTarget, describeLatency } from "./volumes.js";
@@ -42,9 +42,9 @@ async function createRolloutSection(name, rollout) {
  * @param {VolumeActivity} activity
  */
 function createReplicaTable(volume, activity) {
-  const rows = volume.replicas.map(({ node, role }) => {
+  const rows = listReplicaStates(volume).map(({ node, state }) => {
     const latency = activity.replicas.find((replica) => replica.node === node);
-    return [createLink("nodes", node), createBadge(role), formatDuration(latency?.write_latency_us ?? null)];
+    return [createLink("nodes", node), createBadge(state), formatDuration(latency?.write_latency_us ?? null)];
   });
   return createTable(["Node", "Role", "Write latency"], rows, "");
 }

@@ -5,7 +5,7 @@
 import { createSearchBox, createSelect, createToolbar, getParameter, PAGE_SIZE } from "./controls.js";
 import { fetchBlockers } from "./drains.js";
 import { createBadge, createLink, createList, createSection, createTable } from "./elements.js";
-import { formatCount, formatDuration, formatSize } from "./format.js";
+import { formatCount, formatDuration, formatSize, listReplicaStates } from "./format.js";
 import { fetchJson } from "./requests.js";
 
 const HEALTHS = ["healthy", "degraded", "unavailable", "creating"];
@@ -47,7 +47,7 @@ function createVolumeCells(volume, blockers) {
     createHealthBadges(volume, blockers),
     formatSize(volume.size_bytes),
     createTarget(volume),
-    createList(volume.replicas.map(({ node, role }) => createBadge(role, `${node} ${role}`))),
+    createList(listReplicaStates(volume).map(({ node, state }) => createBadge(state, `${node} ${state}`))),
     volume.attachments.map((attachment) => attachment.host_nqn).join(", "),
     formatCount(volume.load_iops),
     volume.message ?? blockers[0]?.message ?? "",

@@ -90,11 +90,12 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
     let (required, others): (Vec<&Member>, Vec<&Member>) =
         record.members.iter().filter(can_return).partition(is_compared);
     let intact: Vec<&Member> = record.iter_required_members().filter(is_intact).collect();
-    let has_trusted_member = intact
-        .iter()
-        .any(|member| volume.find_replica_status(member).is_some_and(|status| status.is_trusted()));
+    let is_trusted =
+        |member: &&Member| volume.find_replica_status(member).is_some_and(|status| status.is_trusted());
+    let quorum = volume.get_quorum();
+    let has_trusted_log = quorum.includes_every_write(intact.iter().copied().filter(is_trusted));
     let mut remedies = Vec::new();
-    match record.requires_full_comparison() || !has_trusted_member {
+    match record.requires_full_comparison() || !has_trusted_log {
         true => remedies.extend((!required.is_empty()).then(|| describe_return(required.clone()))),
         false => remedies.extend(required.iter().map(|member| describe_return(vec![member]))),
     }
@@ -131,7 +132,8 @@ pub fn list_lossless_remedies(cluster: &ClusterState, volume: &Volume) -> Vec<St
         && required.iter().all(is_declarable)
         && intact.iter().any(|member| member.is_full() || required.len() + lost_count == 1)
         && intact.len() + required.len() + lost_count == record.iter_required_members().count()
-        && !has_trusted_member;
+        && quorum.includes_every_write(intact.iter().copied())
+        && !has_trusted_log;
     let declaration =
         may_declare.then(|| Vec::from_iter(required.iter().map(describe_declaration)).join(", and "));
     // A delta has every recent write, and the stale members have those before its start.

@@ -140,8 +140,27 @@ fn volume_names_the_lagging_survivor_and_waits_for_another_member() {
         (0..2).for_each(|node| world.cut_power(node));
         check_stall(world, 1, Operation::Read)?;
         let message = world.get_volume(0).unwrap().message.unwrap();
-        assert!(message.contains("the replica on node-2 lags"), "{message}");
+        assert!(
+            message.contains("the replica on node-2 lags") && !message.contains("replace node"),
+            "{message}"
+        );
         Ok(())
+    });
+}
+
+#[test]
+fn lost_disk_of_the_target_is_replaced_without_loss_beside_a_lagging_and_a_restarted_member() {
+    check_demotion_script(|world| {
+        demote_node_2(world)?;
+        (0..2).for_each(|node| world.cut_power(node));
+        world.start_node(1);
+        check_stall(world, 1, Operation::Read)?;
+        let message = world.get_volume(0).unwrap().message.unwrap();
+        assert!(message.contains("`voldrain replace node node-0`"), "{message}");
+        world.lose_disk(0);
+        world.declare_disk_lost(0)?;
+        wait_for_failover(world)?;
+        read_block(world, 1)
     });
 }
 
