@@ -188,6 +188,23 @@ fn a_pause_that_has_not_ended_is_reported_and_so_are_the_unread_blocks() {
 }
 
 #[test]
+fn the_volumes_have_demotion_only_with_the_option() {
+    let directory = TempDir::new().unwrap();
+    let cluster = start_cluster(&directory.path().join("cluster"), 4);
+    for (option, expected_count) in [("", 0), ("--demotion", 40)] {
+        let flags =
+            format!("{SMALL_CYCLE} --scenario soak --duration 1h --config cluster/config.toml {option}");
+        let benchmark = start_until_logged(directory.path(), &flags, "measuring");
+        let volumes = tokio::runtime::Runtime::new()
+            .unwrap()
+            .block_on(async { cluster.create_client().unwrap().list_volumes(&Default::default()).await });
+        kill_process(Pid::from_child(&benchmark), Signal::TERM).unwrap();
+        parse_failed_report(benchmark, 1);
+        assert_eq!(volumes.unwrap().iter().filter(|volume| volume.demotion).count(), expected_count);
+    }
+}
+
+#[test]
 fn requests_dropped_from_a_backlog_shorten_no_pause() {
     let flags =
         "--nodes 4 --scenario stalls --stall-count 1 --stall-time 700ms --stall-gap 500ms --max-backlog 1ms";
