@@ -16,7 +16,7 @@ const SAMPLE_SIZE: usize = 16;
 /// Smaller clusters are scanned whole.
 const MIN_SAMPLED_NODE_COUNT: usize = 2 * SAMPLE_SIZE + 1;
 /// In a sampled cluster, a node takes more rebuilds than this only if the others have as many.
-const MAX_PREFERRED_REBUILD_COUNT: u64 = 4;
+const MAX_PREFERRED_REBUILD_COUNT: u64 = 2;
 
 #[derive(Clone, Default)]
 pub(crate) struct Placement {

@@ -33,5 +33,5 @@ fn rebuilds_of_a_dead_node_all_start_at_once_and_do_not_crowd_on_an_empty_node()
         *rebuild_counts.entry(replica.node).or_default() += usize::from(replica.role == Role::Syncing);
     }
     assert_eq!(rebuild_counts.values().sum::<usize>(), VOLUME_COUNT);
-    assert!(rebuild_counts.values().all(|count| *count <= 4), "{rebuild_counts:?}");
+    assert!(rebuild_counts.values().all(|count| *count <= 3), "{rebuild_counts:?}");
 }
