@@ -27,6 +27,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [A delta that becomes a full replica](delta-backfill.md)
 - [Resuming after the loss of one disk](one-disk-loss.md)
 - [Catch-up that hosts cannot feel](catch-up-pacing.md)
+- [Serving during a restore](serving-restore.md)
 
 ## Flow control
 
@@ -55,7 +56,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [The engine's scheduling: writeback, backpressure and the background budget](engine-scheduling.md)
 - [The engine's goals, against release 0.1.0 and SPDK](engine-goals.md)
 - [Measurements of the engine of 0.2.0](engine-measurements.md) (superseded by [engine-goals.md](engine-goals.md))
-- [One latency controller, and deferrable work](background-budget.md)
+- [One latency controller, and deferrable work](background-budget.md) (superseded by [copy-budget.md](copy-budget.md))
+- [A budget that follows the hosts' p99](copy-budget.md)
 - [Stores that discards and random writes have aged](aged-stores.md)
 - [Disk I/O from the event loop](disk-io.md)
 - [Read errors and block ownership](read-errors.md)
