@@ -68,7 +68,16 @@ The benchmark's host and volume are on one shard, so one thread does all the wor
 | 1 MiB reads, MiB/s | 988 to 1,432 | 1,359 to 1,408 | 1,870 to 2,413 | 1.28 |
 | 1 MiB writes | 600 to 752 | 618 to 1,042 | 757 to 817 | 1.39 |
 
-These runs of 1.5 s vary widely, and 0.4.0 was not measured with the host on another shard. No goal is shown to be met.
+These runs of 1.5 s vary widely, and 0.4.0 was not measured with the host on another shard. Three alternating runs on four cores of a loaded Xeon, with the released settings and one shard for both, miss every goal:
+
+| tmpfs | 0.4.0 | Optimized | Ratio of the medians |
+|---|---|---|---|
+| 4 KiB reads, thousands a second | 127 to 134 | 160 to 180 | 1.30 |
+| 4 KiB writes | 45 to 47 | 56 to 60 | 1.27 |
+| 1 MiB reads, MiB/s | 1,077 to 1,153 | 1,220 to 1,294 | 1.17 |
+| 1 MiB writes | 532 to 583 | 569 to 643 | 1.10 |
+
+The patch cycle at 400,000 IOPS and the comparison with SPDK were not run.
 
 ## What stands in the way
 

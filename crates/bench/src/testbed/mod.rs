@@ -59,7 +59,7 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     pub controllers: usize,
 
-    /// The data-path threads of each node
+    /// The shards of each node, which bound the threads of its data path
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     pub shards: u16,
 
