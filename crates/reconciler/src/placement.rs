@@ -235,8 +235,15 @@ pub fn find_best_node(
             }
             _ => 0,
         };
-        let cost =
-            (busy_count, reservations.get_fill(node, placement.size_bytes).to_bits(), node.index.load_iops);
+        // A volume waits for a delta or a rebuild, so both prefer a node whose network has room.
+        let is_congested = (placement.is_delta || placement.is_spread_rebuild)
+            && cluster.network.is_node_congested(cluster.now, id);
+        let cost = (
+            is_congested,
+            busy_count,
+            reservations.get_fill(node, placement.size_bytes).to_bits(),
+            node.index.load_iops,
+        );
         // Most nodes would lose even without a drawback, so their disks and domains are not examined.
         if best.is_some_and(|(best_rank, _)| best_rank <= (Penalty::NONE, false, cost))
             || !node.is_schedulable()

@@ -142,3 +142,15 @@ fn late_disk_gets_no_verdict_while_most_nodes_are_short_of_cpu() {
         assert_eq!(count_events(&model, "node-degraded"), expected_verdict_count, "{busy_count} busy nodes");
     }
 }
+
+#[test]
+fn delta_goes_to_the_node_that_is_not_congested() {
+    for quiet_index in 3..6 {
+        let mut model = Model::new(6, 6);
+        model.create_volume(&[0, 1, 2]);
+        congest_nodes(&mut model, (3..6).filter(|index| *index != quiet_index), Some(ROUND_TRIP));
+        model.drain(&[1, 2], "patch", true);
+        model.wait_for_state(&[1, 2], NodeState::Retired);
+        assert_eq!(model.find_node_with_role(Role::Delta), Some(quiet_index));
+    }
+}
