@@ -6,6 +6,7 @@ mod cluster;
 mod daemon;
 mod disk;
 mod faults;
+mod features;
 mod history;
 mod interfaces;
 mod load;
@@ -19,6 +20,7 @@ mod recovery;
 mod report;
 mod scenario;
 mod shell;
+mod snapshots;
 mod soak;
 mod volume;
 

@@ -9,6 +9,7 @@ use std::net::IpAddr;
 
 use anyhow::Result;
 
+use crate::cluster::REPLICATION_PORT;
 use crate::report;
 use crate::shell::run_command;
 
@@ -71,6 +72,29 @@ impl Network {
         run_command(&["nft", &table]).await?;
         report::log(format!("{name} applies `{statement}` to {links:?}"));
         Ok(name)
+    }
+
+    /// Runs `operation` while node `number` answers other nodes at `rate`, such as 80mbit. One call may run at a time.
+    pub async fn run_with_reply_limit<T>(
+        &self,
+        number: u8,
+        rate: &str,
+        operation: impl Future<Output = T>,
+    ) -> Result<T> {
+        let run_tc = async |arguments: &str| {
+            run_command(&Vec::from_iter(["tc"].into_iter().chain(arguments.split_whitespace()))).await
+        };
+        let address = get_address(number);
+        run_tc("qdisc add dev lo root handle 1: htb").await?;
+        run_tc(&format!("class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 65536")).await?;
+        run_tc(&format!(
+            "filter add dev lo parent 1: protocol ip u32 match ip src {address} \
+             match ip sport {REPLICATION_PORT} 0xffff flowid 1:1"
+        ))
+        .await?;
+        let output = operation.await;
+        run_tc("qdisc del dev lo root").await?;
+        Ok(output)
     }
 
     pub async fn unblock_links(&self, name: &str) -> Result<()> {

@@ -38,12 +38,17 @@ pub fn is_volume_data(page: &[u8; 4096]) -> bool {
 
 /// Lists the indexes of the intact 4 KiB blocks in `bytes` that belong to the volume with `tag`.
 pub fn find_blocks(bytes: &[u8], tag: u32) -> impl Iterator<Item = usize> {
+    find_block_values(bytes, tag).map(|(block_index, _)| block_index)
+}
+
+/// Like `find_blocks`, with the value of each block.
+pub fn find_block_values(bytes: &[u8], tag: u32) -> impl Iterator<Item = (usize, u64)> {
     // The tag is the upper half of the address, which is a block's second word.
     let tag_offsets: Vec<_> = memchr::memmem::find_iter(bytes, &tag.to_le_bytes()).collect();
     tag_offsets.into_iter().filter_map(|tag_offset| {
         let block = bytes.get(tag_offset.checked_sub(12)?..)?.get(..4096)?;
         let address = u64::from_le_bytes(*block[8..].first_chunk()?);
-        decode_block(block, address).ok().map(|_| address as u32 as usize)
+        decode_block(block, address).ok().map(|value| (address as u32 as usize, value))
     })
 }
 

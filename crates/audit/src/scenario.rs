@@ -17,12 +17,14 @@ use crate::cluster::{Cluster, Layout};
 use crate::daemon::Daemon;
 use crate::disk::Disk;
 use crate::faults::{Fault, accept_swapped_disks, inject_fault};
+use crate::features::{Features, record_demotion_metrics, stall_nodes, toggle_demotion};
 use crate::load::Load;
 use crate::network::{Network, get_address, get_host_number};
 use crate::operator::Operator;
 use crate::procedures::{Procedure, run_procedure, run_rollout, upgrade_controllers, upgrade_nodes};
 use crate::recovery::check_recovery;
 use crate::report;
+use crate::snapshots::SnapshotLedger;
 
 /// How long the cluster may take to become healthy once no fault is in effect.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -56,6 +58,11 @@ pub struct RunOptions {
     /// can exceed the recovery timeout on an overloaded machine
     #[arg(long)]
     pub move_bandwidth: Option<String>,
+    #[command(flatten)]
+    pub features: Features,
+    /// Run only the procedures, without episodes of faults between them
+    #[arg(long, requires = "procedures")]
+    pub only_procedures: bool,
 }
 
 impl RunOptions {
@@ -75,6 +82,8 @@ pub struct Fixture {
     pub can_inject_disk_errors: bool,
     /// The executable of `--upgrade-from`.
     pub old_binary: Option<PathBuf>,
+    pub features: Features,
+    pub snapshots: SnapshotLedger,
 }
 
 impl Fixture {
@@ -86,6 +95,10 @@ impl Fixture {
         self.cluster.list_daemons().for_each(|daemon| daemon.check_running());
         ensure!(!report::has_violations(), "the run ended at its first violation");
         check_recovery(&self.api, &self.load, &self.operator).await?;
+        if self.features.snapshots {
+            self.snapshots.check_listing(&self.api, &self.load).await?;
+        }
+        record_demotion_metrics(self).await?;
         self.cluster.nodes.iter().flat_map(Daemon::list_disks).for_each(Disk::mark_accepted);
         Ok(())
     }
@@ -126,6 +139,9 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
     })
     .await?;
     let load = Load::start(&api, seed, |host_index| get_address(get_host_number(host_index))).await?;
+    for volume in &load.volumes {
+        options.features.apply_demotion(&api, volume).await?;
+    }
     let fixture = Fixture {
         api,
         cluster,
@@ -135,6 +151,8 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
         faults,
         can_inject_disk_errors: !layout.uses_io_uring,
         old_binary: options.upgrade_from.clone(),
+        features: options.features,
+        snapshots: SnapshotLedger::default(),
     };
     let result = tokio::select! {
         result = run_episodes(&fixture, options, seed) => result,
@@ -167,7 +185,7 @@ async fn run_episodes(fixture: &Fixture, options: &RunOptions, seed: u64) -> Res
         for episode_index in &mut episode_indexes {
             report::log(format!("episode {episode_index}"));
             let mut episode_rng = StdRng::from_rng(&mut rng);
-            if episode_index % EPISODES_PER_PROCEDURE == 1 {
+            if options.only_procedures || episode_index % EPISODES_PER_PROCEDURE == 1 {
                 let procedure_index = (seed as usize + procedure_count) % procedures.len();
                 procedure_count += 1;
                 run_procedure(fixture, procedures[procedure_index], &mut episode_rng).await?;
@@ -208,6 +226,19 @@ pub async fn run_fault_episode(fixture: &Fixture, faults: &[Fault], rng: &mut St
         is_finished.set(true);
         Ok(())
     };
+    // A copy, so that the features change no seed's faults and operations.
+    let mut feature_rng = rng.clone();
+    let [stall_rng, toggle_rng, snapshot_rng] = std::array::from_fn(|_| StdRng::from_rng(&mut feature_rng));
+    let change_snapshots = async {
+        match fixture.features.snapshots {
+            true => {
+                fixture.snapshots.make_changes(&fixture.api, &fixture.load, snapshot_rng, &is_finished).await
+            }
+            false => Ok(()),
+        }
+    };
+    let (stalls, toggles) =
+        (stall_nodes(fixture, stall_rng, &is_finished), toggle_demotion(fixture, toggle_rng, &is_finished));
     let operate = async {
         match rng.random_range(0..8) {
             0 => run_rollout(fixture, &fixture.load.node_names, Signal::KILL, rng.random()).await,
@@ -221,5 +252,5 @@ pub async fn run_fault_episode(fixture: &Fixture, faults: &[Fault], rng: &mut St
             }
         }
     };
-    tokio::try_join!(inject_faults, operate).map(drop)
+    tokio::try_join!(inject_faults, operate, stalls, toggles, change_snapshots).map(drop)
 }

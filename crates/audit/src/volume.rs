@@ -23,9 +23,11 @@ const DEALLOCATE_ATTRIBUTE: u32 = 1 << 2;
 /// The largest transfer, 1 MiB, in 4 KiB blocks.
 pub const MAX_REQUEST_BLOCK_COUNT: usize = 256;
 const SWEEP_BLOCK_COUNT: usize = 32;
+/// The sweep of a larger volume uses larger requests.
+const MAX_SWEEP_REQUEST_COUNT: usize = 256;
 
 /// Returns a unique, increasing timestamp. It starts at the Unix time in microseconds.
-fn take_timestamp() -> u64 {
+pub fn take_timestamp() -> u64 {
     thread_local! {
         static ORIGIN: (Instant, Duration) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
         static LAST_TIMESTAMP: Cell<u64> = const { Cell::new(0) };
@@ -172,7 +174,9 @@ impl Device {
     }
 
     pub async fn read_all_blocks(&self) {
-        for range in self.volume.split_into_ranges(SWEEP_BLOCK_COUNT) {
+        let length = (self.volume.get_block_count() / MAX_SWEEP_REQUEST_COUNT)
+            .clamp(SWEEP_BLOCK_COUNT, MAX_REQUEST_BLOCK_COUNT);
+        for range in self.volume.split_into_ranges(length) {
             self.read_blocks(range).await;
         }
     }

@@ -1,7 +1,7 @@
 //! Faults. Each one lasts for a drawn time and is then undone, without any repair of the cluster.
 
 mod catch_up;
-mod corruption;
+pub mod corruption;
 pub mod partition;
 pub mod process;
 pub mod storage;

@@ -13,6 +13,7 @@ mod overrides;
 mod placement;
 mod restore;
 mod rollout;
+mod serving_restore;
 
 use std::time::Duration;
 
@@ -59,6 +60,7 @@ pub enum Procedure {
     DiskReplacement,
     DegradedNode,
     DrainUnderOverload,
+    ServingRestore,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
@@ -82,6 +84,7 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         Acknowledgements => copies::check_acknowledgements(fixture, rng).await,
         DegradedCopies => copies::check_degraded_copies(fixture, rng).await,
         LossBesideDelta => copies::check_loss_beside_delta(fixture, rng).await,
+        ServingRestore => serving_restore::check_serving_restore(fixture, rng).await,
         SingleReplica => copies::check_single_replica(fixture, rng).await,
         DeposedTarget => fencing::check_deposed_target(fixture, true, rng).await,
         StalledEpoch => fencing::check_deposed_target(fixture, false, rng).await,

@@ -1,0 +1,79 @@
+//! The optional features that a run uses beside its faults.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::prelude::*;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::api::Api;
+use crate::faults::draw_duration;
+use crate::faults::process::freeze_daemon;
+use crate::report;
+use crate::scenario::Fixture;
+use crate::volume::Volume;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Features {
+    /// Allow demotion on all volumes. During faults, stall single nodes and turn demotion off and on
+    #[arg(long, conflicts_with = "upgrade_from")]
+    pub demotion: bool,
+    /// Create and delete snapshots during faults
+    #[arg(long, conflicts_with = "upgrade_from")]
+    pub snapshots: bool,
+}
+
+impl Features {
+    /// Allows the demotion of `volume` if the run uses it.
+    pub async fn apply_demotion(self, api: &Api, volume: &Volume) -> Result<()> {
+        if self.demotion {
+            api.post(&format!("{}/set", volume.get_api_path()), json!({"demotion": true})).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Freezes one node at a time, mostly too briefly for a drop, so that other faults meet a demoted replica.
+pub async fn stall_nodes(fixture: &Fixture, mut rng: StdRng, is_finished: &Cell<bool>) -> Result<()> {
+    while fixture.features.demotion && !is_finished.get() {
+        let node = &fixture.cluster.nodes[rng.random_range(0..fixture.cluster.nodes.len())];
+        if node.lock.try_lock().is_ok() {
+            freeze_daemon(node, draw_duration(&mut rng, 20..700)).await?;
+            report::add_count("stalls", 1);
+        }
+        sleep(draw_duration(&mut rng, 0..100)).await;
+    }
+    Ok(())
+}
+
+/// Turns the demotion of one volume at a time off and on. The controller may refuse either.
+pub async fn toggle_demotion(fixture: &Fixture, mut rng: StdRng, is_finished: &Cell<bool>) -> Result<()> {
+    while fixture.features.demotion && !is_finished.get() {
+        let volume = &fixture.load.volumes[rng.random_range(0..fixture.load.volumes.len())];
+        let path = format!("{}/set", volume.get_api_path());
+        for is_allowed in [false, true] {
+            sleep(draw_duration(&mut rng, 0..600)).await;
+            let request = json!({"demotion": is_allowed});
+            let response = timeout(Duration::from_secs(1), fixture.api.send(&path, Some(&request))).await;
+            let status = response.ok().transpose()?.map(|response| response.status);
+            report::add_count("demotion_changes", u64::from(status == Some(200)));
+        }
+    }
+    Ok(())
+}
+
+/// Records the most demotions and early writes that the running nodes have counted.
+pub async fn record_demotion_metrics(fixture: &Fixture) -> Result<()> {
+    for name in
+        ["demotions", "early_writes", "repeated_reads"].into_iter().filter(|_| fixture.features.demotion)
+    {
+        let mut total = 0.0;
+        for node in &fixture.cluster.nodes {
+            total += node.fetch_metric(&format!("voldrain_node_{name}_total")).await?;
+        }
+        report::raise_maximum(name, total as u64);
+    }
+    Ok(())
+}
