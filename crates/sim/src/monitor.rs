@@ -97,8 +97,8 @@ pub struct Monitor {
     pub records: BTreeMap<VolumeId, Arc<VolumeRecord>>,
     /// The volumes whose deletion was committed, whatever became of the store.
     pub deleted_volumes: BTreeSet<VolumeId>,
-    /// The volumes of which a target has reported `TargetStatus::can_fetch_blocks`.
-    pub fetching_volumes: BTreeSet<VolumeId>,
+    /// The epochs whose target has reported `TargetStatus::can_fetch_blocks`.
+    pub fetching_epochs: BTreeSet<(VolumeId, Epoch)>,
     /// The (host index, volume) pairs that a detach or a deletion was submitted for. Their requests may fail.
     pub revoked_attachments: BTreeSet<(usize, Uuid)>,
     /// The operator may accept a loss, and several disks of a volume may be rolled back.
@@ -206,9 +206,11 @@ impl Monitor {
         });
         let required_count = record.iter_required_members().count();
         let has_full_member = record.iter_required_members().any(|member| member.is_full());
-        // Only a restore may do without one, and it keeps every member that may hold a write.
+        // Only a restore whose own target fetches may drop the last one, and it keeps every member that may hold a write.
+        let may_lack_full_member = self.fetching_epochs.contains(&(record.id, previous.epoch))
+            || !previous.iter_required_members().any(|member| member.is_full());
         let is_kept = |member: &Member| record.members.iter().any(|other| other.replica == member.replica);
-        let is_complete_restore = self.fetching_volumes.contains(&record.id)
+        let is_complete_restore = may_lack_full_member
             && (previous.members.iter())
                 .filter(|member| member.is_full() || member.get_delta_start().is_some())
                 .all(is_kept);

@@ -189,7 +189,7 @@ fn slow_punches_are_small_and_rare_only_while_hosts_use_the_disk() {
 #[test]
 fn deferrable_scans_use_the_spare_budget_and_yield_to_other_scans() {
     // Returns the blocks that one scan after another covers in a second, for each of `urgencies`.
-    let measure_scans = |urgencies: &[Urgency]| {
+    let measure_scans = |urgencies: &[Urgency], has_host_writes: bool| {
         let mut store = create_paced_store(StoreConfig::default());
         commit_operation(&mut store, REPLICA, build_write(0, 256, 1));
         run_until_idle(&mut store);
@@ -197,7 +197,9 @@ fn deferrable_scans_use_the_spare_budget_and_yield_to_other_scans() {
             (vec![0; urgencies.len()], Vec::from_iter(0..urgencies.len()));
         for millisecond in 1000..2000 {
             store.set_time(Duration::from_millis(millisecond));
-            commit_write(&mut store, REPLICA, 1 << 20, 2);
+            if has_host_writes {
+                commit_write(&mut store, REPLICA, 1 << 20, 2);
+            }
             for tag in idle_tags.drain(..) {
                 store.start_scan(tag as u64, REPLICA, 0..256, ScanMode::Hashes, MIB as usize, urgencies[tag]);
             }
@@ -210,9 +212,14 @@ fn deferrable_scans_use_the_spare_budget_and_yield_to_other_scans() {
         }
         block_counts
     };
+    assert_eq!(measure_scans(&[Urgency::Deferrable], false), measure_scans(&[Urgency::Normal], false));
     let (normal_count, deferrable_count) =
-        (measure_scans(&[Urgency::Normal])[0], measure_scans(&[Urgency::Deferrable])[0]);
-    assert!(deferrable_count > normal_count / 5, "{deferrable_count} blocks, against {normal_count}");
-    let counts = measure_scans(&[Urgency::Deferrable, Urgency::Normal, Urgency::Normal, Urgency::Normal]);
+        (measure_scans(&[Urgency::Normal], true)[0], measure_scans(&[Urgency::Deferrable], true)[0]);
+    assert!(
+        (normal_count / 5 + 1..normal_count).contains(&deferrable_count),
+        "{deferrable_count} blocks, against {normal_count}"
+    );
+    let counts =
+        measure_scans(&[Urgency::Deferrable, Urgency::Normal, Urgency::Normal, Urgency::Normal], true);
     assert!((1..normal_count / 50).contains(&counts[0]), "{counts:?} blocks, against {normal_count}");
 }

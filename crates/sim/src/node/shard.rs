@@ -242,7 +242,9 @@ impl ShardDriver for Driver<'_> {
                 tracing::debug!(volume = %status.volume, epoch = %status.epoch, version = %status.membership_version, phase = ?status.phase,
                     members = ?status.members.iter().map(|member| (member.replica.0, member.health, member.is_provisional)).collect::<Vec<_>>());
                 monitor.coverage.restore_count += u64::from(status.phase == TargetPhase::Restoring);
-                monitor.fetching_volumes.extend(status.can_fetch_blocks.then_some(status.volume));
+                monitor
+                    .fetching_epochs
+                    .extend(status.can_fetch_blocks.then_some((status.volume, status.epoch)));
                 monitor.coverage.serving_restore_count +=
                     u64::from(status.can_fetch_blocks && status.is_serving());
             }
