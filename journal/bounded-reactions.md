@@ -17,6 +17,9 @@ A node is blamed for failed links if a tenth of its peers fail, and twice as man
 **Wrong guess:** that the window and the timeouts would also cure a shortage of CPU. With 30 nodes on 32 saturated cores, three runs still had 183 to 622 failovers, against 0 to 1,041 for 0.4.0. They came from one to five statistical
 verdicts: on a saturated machine some node is always an outlier, and looks exactly like one with a CPU quota. What differs is whether the others have time to spare, so nodes now report that.
 
+**Wrong guess:** that congestion causes only network symptoms. On 20 virtual machines at 300 Mbit/s, with four times the load that they carried, one run had 65 failovers and 8 verdicts, against 2,375 failovers for 0.4.0. All were for a slow disk,
+on machines with steal whose disks never stalled for over 73 ms. Waits for the egress window had counted as a disk's backlog, and the late round trips that identify a starved process were being discarded.
+
 ## The budget
 
 It is a token bucket that covers one faulty node in 100, because the existing caps on verdicts do not cover drops that single targets ask for. Facts are exempt: an offline or restarted node, and a failed or hung disk.

@@ -57,10 +57,11 @@ pub fn update_fleet_limits(cluster: &mut ClusterState) {
 
 /// Whether an overload of the whole fleet can cause `evidence`. The nodes that would take the work are then no faster.
 pub fn is_explained_by_fleet(cluster: &ClusterState, evidence: Evidence) -> bool {
-    // A thread that waits for a CPU also sees its disk's completions late, but loses no packet.
-    let is_cpu_symptom = !evidence.is_loss() && !evidence.is_critical();
-    (evidence.is_network_symptom() && cluster.network.is_fleet_congested(cluster.now))
-        || (is_cpu_symptom && cluster.network.is_fleet_short_of_cpu(cluster.now))
+    // A thread that waits for a CPU also sees its disk's completions late, but loses no packet. Under congestion the
+    // round trips that would tell it from a slow disk are all late.
+    let is_overloaded = cluster.network.is_fleet_congested(cluster.now)
+        || (!evidence.is_loss() && cluster.network.is_fleet_short_of_cpu(cluster.now));
+    is_overloaded && !evidence.is_critical()
 }
 
 /// Whether the volume's target answers requests, however slowly.

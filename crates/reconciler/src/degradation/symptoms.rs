@@ -338,7 +338,7 @@ pub(super) struct SymptomDetector {
 
 impl SymptomDetector {
     /// Returns the evidence that cannot wait for the end of the round. The round trips of a degraded or congested node say
-    /// nothing about its peers.
+    /// nothing about its peers, and the backlogs of a congested one nothing about any disk.
     pub fn record_statistics(
         &mut self,
         now: Timestamp,
@@ -382,7 +382,9 @@ impl SymptomDetector {
                     watched.segments.add(link.lost_segment_count, link.segment_count);
                 }
                 let peer = round.nodes.entry(link.peer).or_default();
-                peer.backlog_ms = peer.backlog_ms.max(link.backlog_age_ms);
+                if !is_congested {
+                    peer.backlog_ms = peer.backlog_ms.max(link.backlog_age_ms);
+                }
                 peer.received_segments.add(id, link.lost_segment_count, link.segment_count);
                 if !is_degraded && !is_congested {
                     peer.wait_ms = peer.wait_ms.max(link.get_wait_ms());
@@ -391,7 +393,7 @@ impl SymptomDetector {
                 }
             }
         }
-        let samples = statistics.health_samples.iter();
+        let samples = statistics.health_samples.iter().filter(|_| !is_congested);
         let backlogs = Vec::from_iter(samples.flat_map(|sample| self.backlogs.record_sample(id, sample)));
         Vec::from_iter(
             backlogs.into_iter().filter_map(|(id, age_ms)| Some((id, self.judge_backlog(now, id, age_ms)?))),

@@ -154,3 +154,17 @@ fn delta_goes_to_the_node_that_is_not_congested() {
         assert_eq!(model.find_node_with_role(Role::Delta), Some(quiet_index));
     }
 }
+
+#[test]
+fn late_disk_gets_no_verdict_while_the_fleet_is_congested() {
+    let mut model = create_fleet(12, 120);
+    model.nodes.iter_mut().for_each(|node| node.disk_latency = Some(Duration::from_millis(1)));
+    model.run_for(Duration::from_secs(10));
+    congest_nodes(&mut model, 1..12, Some(ROUND_TRIP));
+    model.change_node(0, |node| node.disk_latency = Some(Duration::from_millis(60)));
+    model.run_for(Duration::from_secs(6));
+    assert_eq!(count_events(&model, "node-degraded"), 0);
+    congest_nodes(&mut model, 1..12, None);
+    model.run_for(Duration::from_secs(6));
+    assert_eq!(count_events(&model, "node-degraded"), 1);
+}
