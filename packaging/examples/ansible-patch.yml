@@ -29,7 +29,10 @@
       changed_when: false
 
 - name: Patch the storage nodes
-  hosts: "{{ groups.voldrain_interrupted | default([]) + groups.voldrain_pending | default([]) }}"
+  # A group lists its hosts in the order in which their tasks finished, so the inventory's order is restored.
+  hosts: >-
+    {{ groups.voldrain_nodes | select('in', groups.voldrain_interrupted | default([])) | list
+       + groups.voldrain_nodes | select('in', groups.voldrain_pending | default([])) | list }}
   serial: "{{ wave_size | default(10) }}"
   any_errors_fatal: true
   gather_facts: false
