@@ -76,7 +76,7 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     load.delete_volume(api, &deleted_devices).await?;
     let created_devices = load.create_volume(api, json!({})).await?;
     load.start_workers(&created_devices);
-    let changed_devices = change_volume(fixture, changed_devices).await?;
+    let changed_devices = change_volume(fixture, changed_devices, old_nodes).await?;
     let changed_paths = [&created_devices[0], &changed_devices[0]].map(|device| device.volume.get_api_path());
     let expected_records = [api.get(&changed_paths[0]).await?, api.get(&changed_paths[1]).await?];
     change_placement(fixture, current_nodes[0], rng).await?;
@@ -161,16 +161,25 @@ fn summarize_record(record: &Value) -> Value {
 }
 
 /// Grows the volume, detaches host 0 and attaches host 2. Returns its devices, which are under load.
-async fn change_volume(fixture: &Fixture, [detached, kept]: [Device; 2]) -> Result<[Device; 2]> {
-    let Fixture { api, cluster, load, .. } = fixture;
+async fn change_volume(
+    fixture: &Fixture,
+    [detached, kept]: [Device; 2],
+    absent_nodes: &[&Daemon],
+) -> Result<[Device; 2]> {
+    let Fixture { api, load, .. } = fixture;
     let (volume, path) = (&kept.volume, kept.volume.get_api_path());
     let size = 2 * volume.get_size();
     api.post(&format!("{path}/grow"), json!({"size": size})).await?;
     detached.host.expect_removal(detached.nsid);
     api.post(&format!("{path}/detach"), json!({"host_nqn": get_host_nqn(0), "force": true})).await?;
     let ready_condition = json!({"condition": "volumes-ready", "volumes": [volume.name]});
-    // With a replica on a node before 0.4.0, a volume grows only while it is detached.
-    if cluster.nodes.iter().any(|node| fixture.has_old_binary(node)) {
+    // Beside a replica whose node is absent, a volume grows only while it is detached.
+    let record = api.get(&path).await?;
+    let replica_nodes = list_replica_nodes(&record, &["in-sync", "syncing", "stale"]);
+    if absent_nodes.iter().any(|node| replica_nodes.contains(&&*node.name)) {
+        sleep(STALL_DURATION).await;
+        let record = api.get(&path).await?;
+        ensure!(record["pending_size_bytes"] == size, "a volume grew beside an absent node: {record}");
         kept.host.expect_removal(kept.nsid);
         api.post(&format!("{path}/detach"), json!({"host_nqn": get_host_nqn(1), "force": true})).await?;
         api.require(ready_condition.clone()).await?;
