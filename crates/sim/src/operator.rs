@@ -148,6 +148,11 @@ impl World {
         self.get_reconciler()?.get_drain(&get_node_name(node)).ok()
     }
 
+    pub fn check_ok_to_stop(&self, nodes: &[usize]) -> Option<api::OkToStop> {
+        let nodes = nodes.iter().map(|node| get_node_name(*node)).collect();
+        self.get_reconciler()?.check_ok_to_stop(&api::OkToStopRequest { nodes }).ok()
+    }
+
     pub fn get_volume(&self, index: usize) -> Option<api::Volume> {
         self.get_reconciler()?.get_volume(&get_volume_name(index)).ok()
     }

@@ -29,6 +29,8 @@ pub(crate) enum StopEffect {
     /// It would pause while a required member is dropped.
     Pause,
     AlreadyUnavailable,
+    /// It serves during its restore, and may fetch blocks from any member, also on a retired node.
+    InterruptedRestore,
     Outage(Shortfall),
 }
 
@@ -110,7 +112,10 @@ pub fn find_stop_effect(cluster: &ClusterState, volume: &Volume, nodes: &[NodeId
     let stopping = || members.iter().filter(|member| nodes.contains(&member.node));
     let is_leaving =
         |member: &Member| nodes.contains(&member.node) || !cluster.nodes[&member.node].is_reachable();
-    if !stopping().any(|member| cluster.nodes[&member.node].is_needed_by(volume, member)) {
+    if volume.health != VolumeHealth::Unavailable && volume.can_fetch_blocks() && stopping().next().is_some()
+    {
+        Some(StopEffect::InterruptedRestore)
+    } else if !stopping().any(|member| cluster.nodes[&member.node].is_needed_by(volume, member)) {
         None
     } else if volume.health == VolumeHealth::Unavailable || volume.is_restoring() {
         Some(StopEffect::AlreadyUnavailable)

@@ -57,6 +57,10 @@ impl Reconciler {
                 StopEffect::AlreadyUnavailable => {
                     ("volume-unavailable", describe_volume(cluster, volume).unwrap_or_default())
                 }
+                StopEffect::InterruptedRestore => (
+                    "restore-in-progress",
+                    format!("the volume serves during its restore, and may need {lost} until that has ended"),
+                ),
                 StopEffect::Outage(Shortfall::NoFullReplica) => (
                     "no-replica-left",
                     format!("no in-sync replica would remain without {lost}; drain with --retire first"),

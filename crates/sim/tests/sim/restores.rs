@@ -67,6 +67,23 @@ fn a_target_on_an_empty_replica_fetches_from_retired_replicas_and_the_delta() {
 }
 
 #[test]
+fn the_retired_sources_of_a_serving_restore_are_ok_to_stop_only_after_its_end() {
+    check_script(|world| {
+        crash_last_full_replica(world)?;
+        (1..3).for_each(|node| world.start_node(node));
+        write_block(world, 0)?;
+        world.wait_for_volume(|volume| volume.health == VolumeHealth::Degraded)?;
+        world.wait_for_node_state(&[1, 2], NodeState::Retired)?;
+        let answer = world.check_ok_to_stop(&[1, 2]).unwrap();
+        assert_eq!(Vec::from_iter(answer.at_risk.iter().map(|risk| &*risk.reason)), ["restore-in-progress"]);
+        world.set_copies_dropped(false);
+        world.wait_for_volume(|volume| volume.replicas.iter().any(|replica| replica.role == Role::InSync))?;
+        assert!(world.check_ok_to_stop(&[1, 2]).unwrap().ok);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_wave_that_is_released_soon_after_its_return_gets_no_additional_replica() {
     check_script(|world| {
         crash_last_full_replica(world)?;
