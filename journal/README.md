@@ -14,6 +14,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Work that the whole fleet does at once](synchronized-bursts.md)
 - [Measuring partial failures on one machine](fault-benchmark.md)
 - [Measurements of the data path in releases 0.1.0 and 0.2.0](data-path-measurements.md)
+- [A benchmark for 300 machines](fleet-benchmark.md)
+- [Congestion and demotion on noisy machines](congestion-pilot.md)
 
 ## Replication
 
@@ -27,7 +29,9 @@ Each entry records one design decision: the problem, every option with its numbe
 - [A delta that becomes a full replica](delta-backfill.md)
 - [Resuming after the loss of one disk](one-disk-loss.md)
 - [Catch-up that hosts cannot feel](catch-up-pacing.md)
+- [One comparison for the blocks of 0.2.0](checksum-conversion.md)
 - [Serving during a restore](serving-restore.md)
+- [Snapshots through every catch-up](snapshot-catch-up.md)
 
 ## Flow control
 
@@ -35,6 +39,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [A commit log beside a 1 MiB writer](fairness.md) (superseded by [flow-control.md](flow-control.md))
 - [Every wait has a bound](bounded-waits.md)
 - [Queue depths on a saturated disk](saturated-disk.md)
+- [One egress window for a node](egress-window.md)
 
 ## Failure detection
 
@@ -49,6 +54,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [A lost packet costs milliseconds](lost-packets.md)
 - [What a killed node's pause is made of](failover-cost.md)
 - [Latency for every volume](request-latency.md)
+- [One rule for every automatic reaction](bounded-reactions.md)
 
 ## Storage engine and disks
 
@@ -57,7 +63,6 @@ Each entry records one design decision: the problem, every option with its numbe
 - [The engine's goals, against release 0.1.0 and SPDK](engine-goals.md)
 - [Measurements of the engine of 0.2.0](engine-measurements.md) (superseded by [engine-goals.md](engine-goals.md))
 - [One latency controller, and deferrable work](background-budget.md) (superseded by [copy-budget.md](copy-budget.md))
-- [A budget that follows the hosts' p99](copy-budget.md)
 - [Stores that discards and random writes have aged](aged-stores.md)
 - [Disk I/O from the event loop](disk-io.md)
 - [Read errors and block ownership](read-errors.md)
@@ -69,16 +74,18 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Reads check for failed writeback](writeback-errors.md) (superseded by [disk-io.md](disk-io.md))
 - [Disk identity](disk-identity.md)
 - [Several disks a node](several-disks.md)
+- [A budget that follows the hosts' p99](copy-budget.md)
+- [Snapshots in the engine: one sparse map for each](snapshot-maps.md)
+- [Which thread submits disk I/O](disk-submission.md)
 
 ## The node
 
 - [The structure of the node](node-structure.md)
 - [Threads, wake-ups and the allocator](shard-threads.md)
 - [epoll against io_uring](io-uring.md)
-- [Which thread submits disk I/O](disk-submission.md)
-- [The cost of a request](request-cost.md)
 - [Does a node's memory grow?](node-memory.md)
 - [Shutdown order under systemd](shutdown-order.md)
+- [The cost of a request](request-cost.md)
 
 ## Drains, placement and rollouts
 
@@ -117,6 +124,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Client library: one task a host, and fair admission](client-design.md)
 - [Client library: leaving a silent target](client-failover.md)
 - [Kubernetes](kubernetes.md)
+- [A growth waits for every node](two-phase-growth.md)
 
 ## Security
 
@@ -135,3 +143,4 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Emulating guests on one thread](guest-emulation.md)
 - [Local clusters](local-clusters.md)
 - [Reviews of changed tests](test-reviews.md)
+- [CI runs its jobs in parallel](parallel-ci.md)
