@@ -213,6 +213,40 @@ On each build all 40 interface scenarios passed. Rolling upgrades from 0.3.0 pas
 association and reconnected after 1 s, and was refused as a clone. By the code and the timestamps, the released bytes answered the node's 1 s probe of the old association, whose close the check sends 0.5 s later. Its paths were new, so all but one were evicted, and a rollout's drain waited for minutes.
 `status` named `delete conflict`. There was no time for a fix. `delayed_bytes_of_an_abandoned_association_are_no_conflict` is expected to fail.
 
+## 0.5.0
+
+A model that wrote none of the code ran release builds on four cores of a shared machine, at load averages of 70 to 260. The data was in memory, and
+steal was not recorded. Most runs used 8dabf094. Those marked *later* used builds of about a0982390, which has snapshots and demotion; no run under faults used
+either. No run had a lost write, a stale read or a wrong block.
+
+| Subject | Runs | Result |
+|---|---|---|
+| `voldrain-audit run --upgrade-from` 0.4.0 | Seeds 5102, 5109 and 5115 (later): 79 faults, 14 procedures, 13.2 million requests | The longest planned request took 167 ms. Two failed the check of the roles, see below |
+| Both releases under random faults and commands, with volumes of up to 8 TiB | 3 (one later, on ext4): 111 faults, 821,000 requests and 400,000 discarded ranges. In one, each restart of a node or controller drew its release | No violation |
+| Map pages, against an exact model of writes and discards across groups, on two nodes of each release | 2 (one later): 119,000 requests, and 36 kills, resyncs, moves, comparisons and full disks | No violation |
+| A restore that serves, with deltas on 0.4.0 | 8. It then got a target or a controller of 0.4.0, or lost a delta | Each completed. A target of 0.4.0 waits for the whole copy |
+| Data that 0.2.0 had just written | 6, two of them under faults. Two had 36 misplaced blocks, one beside nodes of 0.4.0 | Every read was right, and the replicas ended identical |
+| `grow`, on both releases and etcd | 59 growths, each with a fault or a move within 90 ms. 24 of those hit the leader or etcd | None of 27,129 reported sizes was below an earlier one |
+| The upgrade of 21 nodes with `--max-exposed-volumes 0` | 1, and a second rollout with `--max-unhealthy-nodes 1` beside a lossy node | No volume was exposed in the first, whose longest request took 44 ms. The second went on, and waited for that node at its end |
+| 0.4.0 returns after the first snapshot (later) | 1 node and 1 controller | Both exit, and 0.5.0 then continues with all data |
+| Faults while every node's egress is saturated at 30 Mbit/s | 6 | Light volumes paused for 0.7 s at a crash or a retirement, 1.9 s at a freeze, and 4.0 to 6.3 s at cut or lossy links |
+| Faults after flapping links have emptied the reaction budget | 4 | 0.2 s at a crash, 2.4 s at a retirement, and 8.1 and 8.3 s at blocked data ports. Those take 0.5 to 2.1 s without the flapping. 0.4.0 took 16 to 17 s, after more flapping |
+| `import` and `export` under TLS | 10 kills, 12 simultaneous pairs, a frozen import, a full destination, bad input and four roles | Three bugs, see below. The loser of a simultaneous pair can take 30 s to fail |
+| Scripts of earlier bugs | 49, with those of hung disks | 48 passed. The other expects a growth beside a hung disk, which [now waits](two-phase-growth.md) |
+
+| Finding | Outcome |
+|---|---|
+| A host could attach to a shared volume during its import or export, and so got a half-imported one | Fixed |
+| An import from stdin rewound a file whose start another program had consumed | Fixed |
+| An export to a name with a trailing slash failed only after the copy, and left the volume attached | Fixed |
+| The check of the roles lacked the routes of transfers and snapshots | It lists them, and all 40 interface scenarios pass |
+| The runbook said that an older controller exits once the store has newer fields. It leads until a feature of 0.5.0 is used | Corrected |
+| A node of 0.4.0 calls a log with a snapshot corrupt, and advises replacing the intact disk | The runbook warns of that |
+| Nodes of 0.2.0 stopped one by one, and each replica then got misplaced blocks. Stale replicas counted as an abandoned history, and two volumes stayed degraded with disputed blocks | Open. 0.4.0 does the same. Probably the comparison of an unproven replica takes a misplaced block for a fork, which removes its vote |
+
+**Not reached.** Two verified benchmark runs with three and four shards had no violation, but the sampled node never got enough CPU to start a second thread. So
+shards that move between threads are unchecked. The copy budget ran in every catch-up, but its rates were not measured. Block devices were not imported or exported.
+
 ## Results up to release 0.2.0
 
 The figures are for release builds, not the `dist` profile of the packages. A request is one NVMe command.
