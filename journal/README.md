@@ -142,5 +142,6 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Fuzzing the parsers](fuzzing.md)
 - [Emulating guests on one thread](guest-emulation.md)
 - [Local clusters](local-clusters.md)
+- [Checks of the protocol changes of 0.5.0 on real processes](protocol-checks-0.5.0.md)
 - [Reviews of changed tests](test-reviews.md)
 - [CI runs its jobs in parallel](parallel-ci.md)

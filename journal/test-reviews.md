@@ -343,3 +343,35 @@ Each new `should_panic` test asserts the right behaviour, and only that assertio
 Each `should_panic` test has a known issue. One known issue has no expected failure: the health gate beside a replica that is refused in mid rollout, whose hold a passing test asserts.
 That of the etcd member is the rig's `etcd_rollback`, which CI does not run. These cases within others have none:
 a deposed leader of an older release, a second hole in a log, a lost creation without a commit, and a refused storage pod whose node is not retired.
+
+## Review for 0.5.0
+
+A reviewer who wrote none of these changes compared the tests, the simulator's monitor, the audit and `.ci/run` at ed92af1b with 9608ca85.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| 055a74d4 | The monitor's I3 | A record may lack a required full member | Needed, but **too loose:** one report of `can_fetch_blocks` excused the volume for the rest of the run. 7c4573b4 requires it from the epoch that drops the member |
+| e28b73d7 | `deferrable_scans_*` | The share is no longer small | The product changed, but **the comparison on an idle disk and the upper bound were lost** without cause. 7c4573b4 restores both |
+| c6d971bb | The monitor's P1 and I3 | They use the acknowledged position. With demotion, I11 replaces P1 | As strict: only new scenarios allow demotion. There one member may lag even after demotion is turned off, if the leader knows it |
+| 73b983e8 | Fourteen scenarios with nodes of 0.2.0 or 0.3.0, and one case of `machine_of_the_only_controller_*` | Deleted | Justified: such nodes are refused, which a new test asserts. Another covers the record version for 0.4.0 |
+| 73b983e8 | Five tests in `witness_quorum.rs`, and `fields_that_an_older_node_drops_are_kept` | They rewrite records instead of running old nodes, and three use `--assume-current` | As strict: the assertions are the same |
+| 1bcbe00e | Six tests with peers of 0.2.0 or 0.3.0, `late_voter_is_asked_last_for_30_s`, and the checks of CRC residues | Deleted | Justified: the peers are refused, and the mechanisms are gone. The variants with current peers remain |
+| 1bcbe00e | `comparison_of_intact_blocks_*`, `verification_keeps_the_weak_checksum_*`, `comparison_of_a_delta_*`, and those that lost the flag for old peers | Three reads instead of two, a count for the last read, and real weak checksums | As strict: the counts are exact. One expected failure now passes |
+| 1bcbe00e | `replica_that_is_rebuilt_from_a_misplaced_block_alone_*` | This expected failure needs a hung member | Stricter: its former scenario is a passing test |
+| 4d95bbfe | Two `growth_is_withheld_until_the_lease_*`, `volume_grows_while_the_leader_*`, the guest's `node_that_has_missed_a_growth_*` | The growth waits for an absent node | Stricter on sizes, and **looser on availability**, which is a known issue |
+| 4d95bbfe | Two `standby_whose_*` | They pass, with another input | They pass on the old code too, and so prove no fix. `no_node_may_report_the_former_size_*` does |
+| 4d95bbfe | `apply_is_idempotent_and_only_grows`, `growth_is_withheld_while_the_target_lacks_it_*` | They wait until the growth is decided | As strict from then on. Before it, `apply` of the former size is not asserted |
+| 0354dbf3 | The audit's `change_volume` | Beside an absent replica it expects a pending growth, and detaches | Stricter on sizes, with the same cost. By reading, it can fail wrongly where `rebuild_after` is 3 s: the growth also waits for a former member, which the volume no longer lists |
+| 0ff06444 | Three tests of the exit code 255, and `reboot_by_somebody_else_*` | The node returns with another kernel release, and the expected failure passes | Stricter: the former input is now asserted to be refused |
+| e8c3e49f | Two tests of the report | Their input includes the silence | As strict: the expected values are the same, and `pauses.rs` tests the addition |
+| 06823ac4, dbe12222 | `complete_replica_serves_beside_two_erased_disks_*` | It passes, with copies dropped for 10 of its 40 s | Stricter |
+| bc272aaa | The engine's model | Scans and early commits include older versions. One block's versions may exceed the byte limit | As strict without snapshots |
+| 64128758 | `snapshots_match_their_logs_under_faults_during_a_catch_up` | Before it was committed, it failed a limit of 2% corrupt blocks, and got another check | Stricter on the seeds without data loss, which allow none. The others have no limit, but still allow no wrong block |
+| 8b84fdf3 | `new_target_reads_its_own_replica_*` | Another way to withhold a commit | As strict: the former one got no answer with or without the fix |
+| a0982390 | `late_disk_gets_no_verdict_while_most_nodes_*` | A warm-up | As strict: its control case still needs the verdict |
+| e051a659 | `linux_6_12_first_secret_*` | It polls for 60 s instead of sleeping for 5 s | As strict: the assertion is the same |
+| 15b1e29a, ed92af1b | The audit's list for the `volumes` role | Four more routes | As strict: it matches docs/security.md |
+| 73433dc0 | `.ci/run` | nextest, and six rigs instead of two | The same 19 scenarios and the same filters. **Looser** in that a scenario meets less of the others' state, and five rigs run in memory |
+| f4972adb | Three checks inside the benchmark | They fail the run at its end | As strict: the exit code still shows them |
+| ef791445 | The Ansible example | It patches in the inventory's order | A fix of the example. No check changed |
+| 51735f3f | The history checker | It does not store a settled value again | As strict: only the initial version starts at tick 0 |
