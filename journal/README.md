@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Several disks a node](several-disks.md)
 - [A budget that follows the hosts' p99](copy-budget.md)
 - [Snapshots in the engine: one sparse map for each](snapshot-maps.md)
+- [Memory and metadata follow the stored data](map-memory.md)
 - [Which thread submits disk I/O](disk-submission.md)
 
 ## The node

@@ -29,3 +29,60 @@ change, and a store without snapshots keeps its format.
 - **A hole in the log must not hide a snapshot.** A replay that misses the creation would free the versions which later writes replace. The first
   plan was to distrust such a replica until its next resync, and to rebuild it if it had passed a snapshot. That costs a whole copy for one
   corrupt frame, and fails when it is the last replica. Now each frame repeats the replica's list until a checkpoint covers the change.
+
+## Measurements
+
+`engine_bench --ranges 200000 --duration 3s` ran on an otherwise idle VM with 32 AMD EPYC cores, which waited at most 1.9 s for its host in a run.
+Each figure is the median of three runs, with the range.
+
+**Without snapshots**, on tmpfs, the revisions before and after the snapshot maps alternated. The goal was 2%, which this noise cannot resolve.
+
+| Thousands of requests a second | Before | After |
+|---|---|---|
+| `skewed-writes` | 174 (126 to 179) | 170 (148 to 175) |
+| `cached-reads` | 1,984 (1,665 to 2,025) | 1,658 (1,460 to 1,990) |
+| `large-writes` | 2.68 (2.66 to 2.76) | 2.70 (2.49 to 2.81) |
+| `saturated-mixed` | 46.8 (40.9 to 53.5) | 48.0 (45.5 to 56.5) |
+
+**With snapshots**, `uncached` ran a node's load on the VM's disk, directly after `--snapshots N` had given each of the 450 volumes its snapshots.
+
+| Snapshots of each volume | Read p50, ms | Read p99, ms | Write p99, ms | Disk reads a request | Write amplification |
+|---|---|---|---|---|---|
+| 0 | 0.30 | 0.74 (0.61 to 0.86) | 1.3 (1.1 to 1.5) | 1.30 | 2.5 |
+| 1 | 0.32 | 0.90 (0.73 to 1.44) | 1.5 (1.2 to 2.6) | 1.31 | 2.9 |
+| 64 | 0.35 | 27 (25 to 28) | 31 (29 to 32) | 1.31 | 3.1 |
+
+The read path does not depend on the count, as designed. **The goals for the p99 with 64 snapshots, 1.1 and 1.25 times, are missed.** The tail
+looks like a few stalls of 40 ms, and its cause is not known. That one store had 28,800 snapshot maps. The first suspect is the start of a
+checkpoint, which encodes the whole list of each changed replica and visits all its maps without yielding.
+
+## Fragmentation
+
+`nightly-snapshots` reads 1 GiB in sequence after 30 temporary snapshots. It ran once on a heavily loaded machine, so trust the request counts
+and not the rates.
+
+| Blocks overwritten during each snapshot | Disk reads for each MiB | MiB/s before and after |
+|---|---|---|
+| None | 2 | |
+| 0.01% | 3.5 | 580, 490 |
+| 0.1% | 16 | 1,108, 642 |
+| 1% | 85 | 949, 422 |
+
+At 1% the rate is below half, so backups need a repair.
+
+### The repair, which is not built
+
+| Option | Cost for each night with 1% of change |
+|---|---|
+| Rewrite each fragmented MiB | 92% of the MiBs have a changed block, so nearly the whole volume |
+| Rewrite a MiB when a large read takes over 16 requests | Nothing for data that nobody reads in sequence, but that first read is slow, and a backup reads it once |
+| **Move each redirected block back when its snapshot is deleted** | One read, one write and a share of a leaf for each changed block, so 1% of the volume |
+
+The third restores the former layout exactly, because the deleted snapshot's map names both the block and its former address:
+
+1. A deletion frees a version at once, as now, unless its address continues a run of the live leaf. Such a version stays in the deleted map.
+2. Deferrable background work reads the live block, and writes it to that address. That is safe after the checkpoint that has stored the deletion, since nothing reads the address then.
+3. The next checkpoint points the live leaf at the address if the block's stamp is unchanged, and frees the other address. A crash before it only repeats the copy.
+4. A full disk, or a new snapshot that retains the block, skips the move and frees the version.
+
+Stamps and checksums do not change, so each replica does this alone, and the protocol knows nothing of it.

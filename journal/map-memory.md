@@ -1,0 +1,26 @@
+# Memory and metadata follow the stored data
+
+**Problem.** With nine blocks in each 128 MiB of a 20 TiB span, a node took 1.4 GiB of memory, where the manual implied 0.86. A discard that covered a
+group in part gave it a page for ever, so `fstrim` on a full disk used up the reserve and stalled every volume of the store.
+
+## Changes
+
+- The cache keeps only the written regions of a group page, and not the page's aligned buffer of 4 KiB.
+- A group of zeros with at most 8 exceptions has no page.
+- A discard that frees nothing leaves a quarter of the headroom, and the target [omits blocks that are zeros already](snapshot-catch-up.md#discards-of-zeros).
+
+## Measurements
+
+One node with `cache_size=32MiB` held five single-replica volumes of 4 TiB in that pattern, and served 10,700 random requests a second. It was then
+killed and restarted. The revisions alternated on an otherwise idle VM with 32 AMD EPYC cores. Each figure is the median of three runs, with the range.
+
+| | Before | After |
+|---|---|---|
+| Resident memory under load, MiB | 1,441 (1,441 to 1,465) | 282 (280 to 284) |
+| Resident memory 5 s after the restart, MiB | 535 (525 to 543) | 167 (163 to 170) |
+| Restart, s | 0.32 (0.28 to 0.34) | 0.28 (0.28 to 0.32) |
+| p99 before the crash, ms | 11 (2.0 to 28) | 2.3 (2.0 to 2.6) |
+| p99 in the 5 s after the restart, ms | 120 (61 to 170) | 29 (4.2 to 42) |
+
+The p99 after a crash is still up to 18 times the warm one. A request then takes 2.4 disk reads instead of 1.4, because it also loads its
+group page, but whether that causes the tail is not known. Ten times this span was not measured, because it needs about 120 GB of disk.
