@@ -76,7 +76,6 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Several disks a node](several-disks.md)
 - [A budget that follows the hosts' p99](copy-budget.md)
 - [Snapshots in the engine: one sparse map for each](snapshot-maps.md)
-- [Memory and metadata follow the stored data](map-memory.md)
 - [Which thread submits disk I/O](disk-submission.md)
 
 ## The node
@@ -126,6 +125,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Client library: leaving a silent target](client-failover.md)
 - [Kubernetes](kubernetes.md)
 - [A growth waits for every node](two-phase-growth.md)
+- [Import and export as a temporary host](import-export.md)
 
 ## Security
 
@@ -143,6 +143,5 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Fuzzing the parsers](fuzzing.md)
 - [Emulating guests on one thread](guest-emulation.md)
 - [Local clusters](local-clusters.md)
-- [Checks of the protocol changes of 0.5.0 on real processes](protocol-checks-0.5.0.md)
 - [Reviews of changed tests](test-reviews.md)
 - [CI runs its jobs in parallel](parallel-ci.md)

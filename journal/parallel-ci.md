@@ -38,6 +38,11 @@ Little of this is limited by cores. Most of it waits for timers, or for a guest 
 
 The former run already linked each executable once. Only clippy and the build of `voldrain-kubernetes` were in sequence with the tests' build.
 
+## The whole run
+
+On a quiet machine with 32 Xeon cores, a fresh clone of dfaa748b passed in 717 s, against 1,655 s before. The packages, the guest image and the Kubernetes tools were already installed. The build took 184 s, and the longest job after it 533 s.
+Beside other work at a load average of 300, no rig's emulated guests started within their 5 minutes.
+
 ## Flakiness
 
 No threshold, workload, seed or assertion of a fault test changed, and nothing is retried.
@@ -47,7 +52,7 @@ No threshold, workload, seed or assertion of a fault test changed, and nothing i
 - **Fixed sleeps.** Those of 11 to 30 s wait out one of the product's own timers, or show that something does not happen. Load cannot make them too short for a correct system, and they now overlap with other tests, so they stay.
 - **Expected failures.** One guest test needed its bug to appear within a sleep of 5 s. It now polls for 60 s.
 - **A real bug.** The only one of 250 `cli` tests that failed under load showed [a comparison that never ends](bugs/failover-during-comparison.md).
-- **Open.** `node_restarts_while_the_secret_is_rotated` lost fio to SIGPIPE once, in an overloaded guest, when `cluster stop` stopped its target's node. The node had probably handed over its target, and so skipped the [wait for its hosts](bugs/sigpipe-at-stop.md), while the guest still used that path. That cause is inferred, and the test is unchanged.
+- **Another bug.** `node_restarts_while_the_secret_is_rotated` lost fio to SIGPIPE once, in an overloaded guest, when `cluster stop` stopped its target's node. The node had probably handed over its target, and so skipped the [wait for its hosts](bugs/sigpipe-at-stop.md), while the guest still used that path. That cause is inferred. A node now also waits if a path was recently usable, and the test is unchanged.
 - **Open.** In one overloaded guest, containerd exceeded its own 10 s limit for handling a container's exit several times, and its backoff delayed the deletion of a pod by six minutes. The cause inside the guest is unknown.
 
 **Wrong guess.** CI seemed to run 28 guest tests. Ten more have no kernel in their names, and ran among the other ignored tests. A comparison of the old and new test lists showed that.

@@ -1,0 +1,17 @@
+# Import and export as a temporary host
+
+**Problem.** Users could not bring existing volumes in or take them out. A copy must be sparse, resumable and verified, and must work for the `volumes` role, which may set no host's secret.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who copies | The nodes, which cannot read the user's file | The command line, through the client library. It needs no new data path, and rides out drains like any host |
+| Authentication | No secret, which works only from `trusted_networks` and lets anyone there claim the NQN. A general right to set secrets | Two routes that set the secret of one NQN, derived from the volume's UUID |
+| After an interruption | Detach, which hands an application a half-imported volume | Stay attached. The rule of one host at a time then keeps others out |
+| Resuming an import | A progress file, which is wrong once the image changes | Compare until the first difference. That is also the verification of the finished part |
+| Resuming an export | Compare, which reads the whole volume again and saves nothing | A progress file that names the attachment, so it is void once another host may have written |
+
+**Measured** once on a saturated 32-core Xeon machine (load average 80), with three nodes on tmpfs. A 100 GiB ext4 image with 20 MiB of data was imported in 0.2 s, and exported in 98 s. The command took at most 119 MiB of memory.
+
+**The worst gap** is that export: NVMe reads do not show which blocks are allocated, so every zero crosses the network. The Get LBA Status command would, but the target and the engine do not offer it yet.
+
+**Mistakes** that an independent check found: a shared volume still took other hosts during its import, an import from a redirected stdin rewound the file, and an export to a name with a trailing slash failed only at its end.
