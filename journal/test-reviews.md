@@ -361,7 +361,7 @@ A reviewer who wrote none of these changes compared the tests, the simulator's m
 | 4d95bbfe | Two `growth_is_withheld_until_the_lease_*`, `volume_grows_while_the_leader_*`, the guest's `node_that_has_missed_a_growth_*` | The growth waits for an absent node | Stricter on sizes, and **looser on availability**, which is a known issue |
 | 4d95bbfe | Two `standby_whose_*` | They pass, with another input | They pass on the old code too, and so prove no fix. `no_node_may_report_the_former_size_*` does |
 | 4d95bbfe | `apply_is_idempotent_and_only_grows`, `growth_is_withheld_while_the_target_lacks_it_*` | They wait until the growth is decided | As strict from then on. Before it, `apply` of the former size is not asserted |
-| 0354dbf3 | The audit's `change_volume` | Beside an absent replica it expects a pending growth, and detaches | Stricter on sizes, with the same cost. By reading, it can fail wrongly where `rebuild_after` is 3 s: the growth also waits for a former member, which the volume no longer lists |
+| 0354dbf3 | The audit's `change_volume` | Beside an absent replica it expects a pending growth, and detaches | Stricter on sizes, with the same cost. **It failed wrongly** on seed 5, where `rebuild_after` is 3 s: the growth also waits for a former member, which the volume no longer lists. The reviewer made it decide from the members before their nodes stop, and that seed passes |
 | 0ff06444 | Three tests of the exit code 255, and `reboot_by_somebody_else_*` | The node returns with another kernel release, and the expected failure passes | Stricter: the former input is now asserted to be refused |
 | e8c3e49f | Two tests of the report | Their input includes the silence | As strict: the expected values are the same, and `pauses.rs` tests the addition |
 | 06823ac4, dbe12222 | `complete_replica_serves_beside_two_erased_disks_*` | It passes, with copies dropped for 10 of its 40 s | Stricter |

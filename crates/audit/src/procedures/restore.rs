@@ -64,6 +64,11 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let pinned_devices = load.create_volume(api, request).await?;
     load.start_workers(&pinned_devices);
 
+    // A growth also waits for an absent node whose replica has been rebuilt elsewhere, which the volume no longer lists.
+    let record = api.get(&changed_devices[0].volume.get_api_path()).await?;
+    let replica_nodes = list_replica_nodes(&record, &["in-sync", "syncing", "stale"]);
+    let has_absent_member = old_nodes.iter().any(|node| replica_nodes.contains(&&*node.name));
+
     method.back_up_running_store(cluster).await?;
     kill_daemons(cluster.list_control_plane()).await?;
     kill_daemons(old_nodes.iter().copied()).await?;
@@ -76,7 +81,7 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     load.delete_volume(api, &deleted_devices).await?;
     let created_devices = load.create_volume(api, json!({})).await?;
     load.start_workers(&created_devices);
-    let changed_devices = change_volume(fixture, changed_devices, old_nodes).await?;
+    let changed_devices = change_volume(fixture, changed_devices, has_absent_member).await?;
     let changed_paths = [&created_devices[0], &changed_devices[0]].map(|device| device.volume.get_api_path());
     let expected_records = [api.get(&changed_paths[0]).await?, api.get(&changed_paths[1]).await?];
     change_placement(fixture, current_nodes[0], rng).await?;
@@ -164,7 +169,7 @@ fn summarize_record(record: &Value) -> Value {
 async fn change_volume(
     fixture: &Fixture,
     [detached, kept]: [Device; 2],
-    absent_nodes: &[&Daemon],
+    has_absent_member: bool,
 ) -> Result<[Device; 2]> {
     let Fixture { api, load, .. } = fixture;
     let (volume, path) = (&kept.volume, kept.volume.get_api_path());
@@ -174,9 +179,7 @@ async fn change_volume(
     api.post(&format!("{path}/detach"), json!({"host_nqn": get_host_nqn(0), "force": true})).await?;
     let ready_condition = json!({"condition": "volumes-ready", "volumes": [volume.name]});
     // Beside a replica whose node is absent, a volume grows only while it is detached.
-    let record = api.get(&path).await?;
-    let replica_nodes = list_replica_nodes(&record, &["in-sync", "syncing", "stale"]);
-    if absent_nodes.iter().any(|node| replica_nodes.contains(&&*node.name)) {
+    if has_absent_member {
         sleep(STALL_DURATION).await;
         let record = api.get(&path).await?;
         ensure!(record["pending_size_bytes"] == size, "a volume grew beside an absent node: {record}");
