@@ -52,23 +52,26 @@ Each figure is the median of three runs, with the range.
 | 1 | 0.32 | 0.90 (0.73 to 1.44) | 1.5 (1.2 to 2.6) | 1.31 | 2.9 |
 | 64 | 0.35 | 27 (25 to 28) | 31 (29 to 32) | 1.31 | 3.1 |
 
-The read path does not depend on the count, as designed. **The goals for the p99 with 64 snapshots, 1.1 and 1.25 times, are missed.** The tail
-looks like a few stalls of 40 ms, and its cause is not known. That one store had 28,800 snapshot maps. The first suspect is the start of a
-checkpoint, which encodes the whole list of each changed replica and visits all its maps without yielding.
+The read path does not depend on the count, as designed. **The goals for the p99 with 64 snapshots, 1.1 and 1.25 times, are missed.**
+
+That one store had 28,800 snapshot maps. A later run on a shared machine showed single iterations of the event loop of 44 to 57 ms, against 4 ms
+without snapshots, also in a second period of 10 s. Its first period, beside a compilation, had a read p99 of 0.8 s. A profile points at the start
+of a checkpoint: `plan_snapshot_work`, `discard_snapshot_maps` and `list_replica_maps` visit every map of each changed replica without yielding.
+The remedy is not built. Each live map should index those of its snapshot maps that have changes or work, and a checkpoint should encode
+a replica's list only if it has changed.
 
 ## Fragmentation
 
-`nightly-snapshots` reads 1 GiB in sequence after 30 temporary snapshots. It ran once on a heavily loaded machine, so trust the request counts
-and not the rates.
+`nightly-snapshots` reads 1 GiB in sequence at depth 8, before and after 30 temporary snapshots. It ran on a shared machine, so the request
+counts are exact and the rates are not. The rate before was 760 to 1,300 MiB/s.
 
-| Blocks overwritten during each snapshot | Disk reads for each MiB | MiB/s before and after |
+| Blocks overwritten during each snapshot | Disk reads for each MiB | Rate after, as a share of that before, in three runs |
 |---|---|---|
 | None | 2 | |
-| 0.01% | 3.5 | 580, 490 |
-| 0.1% | 16 | 1,108, 642 |
-| 1% | 85 | 949, 422 |
+| 0.1% | 16 | 0.87, 1.02, 1.27 |
+| 1% | 85 | 0.60, 0.60, 0.89 |
 
-At 1% the rate is below half, so backups need a repair.
+A first run at 1% on a heavily loaded machine gave 0.44. A disk that is limited by its requests would lose far more, so backups need a repair.
 
 ### The repair, which is not built
 
