@@ -11,8 +11,9 @@
 
 use std::time::Duration;
 
-use voldrain_types::{NodeId, TargetPhase, Timestamp};
+use voldrain_types::{FailureReason, MemberHealth, NodeId, TargetPhase, Timestamp};
 
+use crate::failed_links::get_grace_extension;
 use crate::state::{ClusterState, Evidence, Volume};
 
 /// The budget covers one faulty node in this many, rounded up.
@@ -22,6 +23,8 @@ const REACTIONS_PER_REPLICA: usize = 3;
 const MIN_REACTION_COUNT: usize = 64;
 /// An empty budget is full again after this time.
 const REFILL_TIME: Duration = Duration::from_secs(60);
+/// The hold limit of a target on a quiet network.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A volume that has found no room asks again after this time.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -71,7 +74,21 @@ pub fn is_volume_serving(volume: &Volume) -> bool {
 
 /// Whether the budget allows a reaction for `volume` now.
 pub fn has_reaction_budget(cluster: &ClusterState, volume: &Volume) -> bool {
-    !cluster.reaction_budget.is_exhausted(cluster.now) || !is_volume_serving(volume)
+    !cluster.reaction_budget.is_exhausted(cluster.now)
+        || !is_volume_serving(volume)
+        || has_lasting_stall(cluster, volume)
+}
+
+/// Whether a required member has failed for so long that the target would have given up. One that its hosts cannot
+/// reach has no request, and so reports no stall.
+fn has_lasting_stall(cluster: &ClusterState, volume: &Volume) -> bool {
+    let record = volume.get_record();
+    record.iter_required_members().any(|member| {
+        let timeout = STALL_TIMEOUT + get_grace_extension(cluster, [record.target_node, member.node]);
+        let mut failures = volume.observed.failed_since.iter();
+        volume.get_member_health(member) != MemberHealth::Failed(FailureReason::Slow)
+            && failures.any(|(replica, since)| *replica == member.replica && cluster.now >= *since + timeout)
+    })
 }
 
 /// Whether `id` can take a target that could also stay where it is. A drain would have to move it again, and a

@@ -168,3 +168,21 @@ fn late_disk_gets_no_verdict_while_the_fleet_is_congested() {
     model.run_for(Duration::from_secs(6));
     assert_eq!(count_events(&model, "node-degraded"), 1);
 }
+
+#[test]
+fn target_that_is_cut_off_without_requests_does_not_wait_for_an_empty_budget() {
+    let mut model = create_fleet(30, 600);
+    (0..10).for_each(|index| model.change_node(index, |node| node.has_slow_replicas = true));
+    model.run_for(Duration::from_secs(2));
+    let count_movable_targets = |model: &Model| {
+        let slow_names = get_names(&Vec::from_iter(0..10));
+        let volumes = model.list_volumes().into_iter().filter(|volume| volume.target_node == get_name(29));
+        volumes
+            .filter(|volume| volume.replicas.iter().all(|replica| !slow_names.contains(&replica.node)))
+            .count()
+    };
+    assert!(count_movable_targets(&model) >= 5);
+    model.change_node(29, |node| (node.blocks_inbound_links, node.blocks_outbound_links) = (true, true));
+    model.run_for(Duration::from_millis(3500));
+    assert_eq!(count_movable_targets(&model), 0);
+}
