@@ -6,7 +6,7 @@ use std::time::Duration;
 use voldrain_types::{DiskKey, Timestamp};
 
 use crate::network::Machine;
-use crate::network::delays::{EgressQueue, InterfaceBandwidth, get_transfer_time};
+use crate::network::delays::{InterfaceBandwidth, InterfaceQueue, get_transfer_time};
 use crate::{Failure, World};
 
 /// A disk that transfers one request at a time, in the order of their arrival.
@@ -75,15 +75,21 @@ impl World {
     pub fn set_egress_bandwidth(&mut self, index: usize, bytes_per_second: Option<u64>) {
         let queues = &mut self.environment.network.egress_queues;
         queues.remove(&Machine::Node(index));
-        queues.extend(bytes_per_second.map(|bytes_per_second| {
-            let queue = EgressQueue { bytes_per_second, idle_at: Timestamp::ZERO, max_delay: Duration::ZERO };
-            (Machine::Node(index), queue)
-        }));
+        queues.extend(bytes_per_second.map(|rate| (Machine::Node(index), InterfaceQueue::new(rate))));
     }
 
-    /// Returns the longest time that a packet has spent in an egress queue since the last call.
+    /// Passes all that a node receives through one queue, which drops nothing.
+    pub fn set_ingress_bandwidth(&mut self, index: usize, bytes_per_second: u64) {
+        self.environment
+            .network
+            .ingress_queues
+            .insert(Machine::Node(index), InterfaceQueue::new(bytes_per_second));
+    }
+
+    /// Returns the longest time that a packet has spent in an egress or ingress queue since the last call.
     pub fn take_max_queue_delay(&mut self) -> Duration {
-        let queues = self.environment.network.egress_queues.values_mut();
+        let network = &mut self.environment.network;
+        let queues = network.egress_queues.values_mut().chain(network.ingress_queues.values_mut());
         queues.map(|queue| std::mem::take(&mut queue.max_delay)).max().unwrap_or_default()
     }
 

@@ -59,15 +59,19 @@ impl InterfaceBandwidth {
     }
 }
 
-/// The outbound queue of a machine. All its connections share it in the order of their packets.
-pub(crate) struct EgressQueue {
+/// The outbound or the inbound queue of a machine. All its connections share it in the order of their packets.
+pub(crate) struct InterfaceQueue {
     pub bytes_per_second: u64,
     /// When everything that is queued has been sent.
     pub idle_at: Timestamp,
     pub max_delay: Duration,
 }
 
-impl EgressQueue {
+impl InterfaceQueue {
+    pub fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second, idle_at: Timestamp::ZERO, max_delay: Duration::ZERO }
+    }
+
     /// Returns when a packet of `size_bytes` that is queued at `now` has been sent.
     pub fn reserve(&mut self, now: Timestamp, size_bytes: usize) -> Timestamp {
         self.idle_at = self.idle_at.max(now) + get_transfer_time(size_bytes, self.bytes_per_second);

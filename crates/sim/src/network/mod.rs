@@ -18,7 +18,7 @@ use voldrain_storage::Extent;
 use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
 
-use self::delays::{EgressQueue, InterfaceBandwidth, PacketLoss, RETRANSMISSION_TIMEOUT};
+use self::delays::{InterfaceBandwidth, InterfaceQueue, PacketLoss, RETRANSMISSION_TIMEOUT};
 
 const HEADER_BYTES: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -114,7 +114,8 @@ pub struct Network {
     pub listening_machines: BTreeSet<Machine>,
     /// The outbound and the inbound direction of each machine whose bandwidth is finite.
     pub(crate) interfaces: BTreeMap<Machine, [InterfaceBandwidth; 2]>,
-    pub(crate) egress_queues: BTreeMap<Machine, EgressQueue>,
+    pub(crate) egress_queues: BTreeMap<Machine, InterfaceQueue>,
+    pub(crate) ingress_queues: BTreeMap<Machine, InterfaceQueue>,
     pub(crate) loss: PacketLoss,
     ends: BTreeMap<Socket, End>,
     arrivals: BTreeSet<(Timestamp, Socket)>,
@@ -135,6 +136,7 @@ impl Network {
             listening_machines: BTreeSet::new(),
             interfaces: BTreeMap::new(),
             egress_queues: BTreeMap::new(),
+            ingress_queues: BTreeMap::new(),
             loss: Default::default(),
             ends: BTreeMap::new(),
             arrivals: BTreeSet::new(),
@@ -279,6 +281,10 @@ impl Network {
     fn reserve_bandwidth(&mut self, socket: Socket, size_bytes: usize) -> Timestamp {
         let queue = self.find_peer_machine(socket).and_then(|source| self.egress_queues.get_mut(&source));
         let mut transferred_at = queue.map_or(self.now, |queue| queue.reserve(self.now, size_bytes));
+        if let Some(queue) = self.ends.get(&socket).and_then(|end| self.ingress_queues.get_mut(&end.machine))
+        {
+            transferred_at = transferred_at.max(queue.reserve(self.now, size_bytes));
+        }
         for (direction, end) in [socket.get_peer(), socket].iter().enumerate() {
             if let Some(interface) = self.ends.get(end).and_then(|end| self.interfaces.get_mut(&end.machine))
             {
@@ -324,7 +330,7 @@ impl Network {
     }
 
     /// Returns what the kernel would know about `socket`, if a packet from it or to it is overdue. A held packet to
-    /// it stands for the acknowledgements that are held with it. A packet in an `EgressQueue` counts as lost.
+    /// it stands for the acknowledgements that are held with it. A packet in an egress queue counts as lost.
     pub fn find_silence(&self, socket: Socket) -> Option<LinkSilence> {
         let find_silence = |socket: Socket| {
             let end = self.ends.get(&socket)?;

@@ -164,3 +164,18 @@ fn backlog_that_outlasts_the_io_timeout_fails_no_request() -> Outcome {
     world.check_no_error_within(seconds(80))?;
     check_no_reaction(&world)
 }
+
+/// See docs/known-issues.md. A real queue would drop the excess, and TCP would then back off for seconds.
+#[test]
+#[should_panic(expected = "a packet waited in an inbound queue")]
+fn senders_keep_the_inbound_queue_of_a_congested_receiver_short() {
+    check_loaded_fleet(|world| {
+        world.set_ingress_bandwidth(0, BYTES_PER_SECOND);
+        offer_load(world, 4)?;
+        world.take_max_queue_delay();
+        offer_load(world, 4)?;
+        let queue_delay = world.take_max_queue_delay();
+        assert!(queue_delay < MILLISECOND * 350, "a packet waited in an inbound queue for {queue_delay:?}");
+        Ok(())
+    });
+}
