@@ -15,7 +15,8 @@ limited the sum. [The egress window](egress-window.md#each-cure-alone) has each 
 A node is blamed for failed links if a tenth of its peers fail, and twice as many as the median node's. Two links that stay cut suffice too, or a small cluster that is split in half would never decide.
 
 **Wrong guess:** that the window and the timeouts would also cure a shortage of CPU. With 30 nodes on 32 saturated cores, three runs still had 183 to 622 failovers, against 0 to 1,041 for 0.4.0. They came from one to five statistical
-verdicts: on a saturated machine some node is always an outlier, and looks exactly like one with a CPU quota. What differs is whether the others have time to spare, so nodes now report that.
+verdicts: on a saturated machine some node is always an outlier, and looks exactly like one with a CPU quota. What differs is whether the others have time to spare, so nodes now report that. Ten nodes on four cores, with 90,000 or 120,000 IOPS offered and at most 93,000 completed, then had no verdict in three runs, after one in one run. The runs on 32 cores were not repeated, and
+[the pilot](congestion-pilot.md) still excluded a machine for a slow disk in 3 of 10 overloaded runs.
 
 **Wrong guess:** that congestion causes only network symptoms. On 20 virtual machines at 300 Mbit/s, with four times the load that they carried, one run had 65 failovers and 8 verdicts, against 2,375 failovers for 0.4.0. All were for a slow disk,
 on machines with steal whose disks never stalled for over 73 ms. Waits for the egress window had counted as a disk's backlog, and the late round trips that identify a starved process were being discarded.
@@ -25,6 +26,9 @@ on machines with steal whose disks never stalled for over 73 ms. Waits for the e
 It is a token bucket that covers one faulty node in 100, because the existing caps on verdicts do not cover drops that single targets ask for. Facts are exempt: an offline or restarted node, and a failed or hung disk.
 So is a volume that has stopped serving, because no reaction can make it worse, and a wait would break the bound on pauses. The second step of an admitted failover is therefore exempt too. In the model, 180 tokens
 allowed 401 reactions when a third of the nodes looked slow at once.
+
+**Wrong guess:** that a target always reports its stall. One whose data ports are blocked gets no request, so it waited for an empty budget, and [a check](independent-check.md) saw pauses of 8.1 and 8.3 s. A required member that has failed for 2 s now
+counts as a stall. The model then moves those targets within 3.5 s. That was not measured again on real processes.
 
 ## Real failures during congestion
 

@@ -74,5 +74,33 @@ With a queue of 20 ms the window hardly engages, because no barrier is late and 
 The window would need the sender's drops as a second signal.
 
 Inbound overflow has the same effect. On 20 virtual machines limited to 300 Mbit/s each way, with 200,000 IOPS offered and 50,000 carried, one run had no failover, verdict or error, but a pause of 23 s. 0.4.0 had 2,375 failovers and 8,099 errors.
-TCP had backed off to timeouts of 6.9 s, and two thirds of the sockets with three or more timeouts led to two receivers. A sender's fastest barrier goes elsewhere, so its window sees nothing. The next step is for a receiver to lower its grants and
-delay its R2Ts when its own round trips are late, and to reconnect a link whose timeout has grown far beyond its round trip.
+TCP had backed off to timeouts of 6.9 s, and two thirds of the sockets with three or more timeouts led to two receivers. A sender's fastest barrier goes elsewhere, so its window sees nothing. [The pilot](congestion-pilot.md) has the runs. The simulator's
+`senders_keep_the_inbound_queue_of_a_congested_receiver_short` is an expected failure for the missing limit, without the drops.
+
+### A design for the inbound limit, not built
+
+Only the receiver sees the sum, and it already has the three levers.
+
+1. **Signal.** Its own barriers come back through its inbound queue, so the same fastest reply measures it. To tell the directions apart, it compares the bytes that arrived in that round trip with those that it sent. A queue that drops gives
+   no delay, so out-of-order segments (`tcpi_rcv_ooopack`) from several senders count as a late sample too. The same rule with the sender's own drops would close the case of short queues.
+2. **Size.** A second `WindowSizer`, fed with the received bytes, gives the node's inbound window.
+3. **Links.** `Grants` divides that window among the active links, instead of the memory. Today each link has 512 KiB without asking and at least 64 KiB, which is 19 to 150 MiB for 299 peers. Both must be able to fall to one block, and the grant must go to
+   inactive links too. Senders of 0.4.0 raise a grant to 64 KiB.
+4. **Hosts and copies.** R2Ts and scan requests take room in the same window. Data in a command capsule cannot be held back, so the node would return such writes, as it does without memory.
+5. **Backoff.** A link whose retransmission timeout has grown to many times the peak round trip of the others should be reconnected, which resets the backoff.
+
+**A limit on packets** needs a cost for each message, because a barrier of 100 bytes costs as much there as 4 KiB. The window counts only data, and reads ask for their barriers when they arrive, outside it. So charge each message a fixed cost,
+and while the window has a size, send barriers and commits once in a fraction of the target delay for each link. Messages then share packets just when that helps.
+
+## Cost without congestion
+
+Eight nodes on four cores and tmpfs, with up to 3% steal and other work on the machine. At 14,000 IOPS, the slowest write took 46 and 57 ms, against 50 and 44 ms for 0.4.0 in alternating runs. At 5,000 IOPS, the slowest request and that of the control were:
+
+| Fault | Goal, ms | Run 1 | Run 2 |
+|---|---|---|---|
+| `power-loss` | 400 | 372 (8) | **533** (168) |
+| `send-loss` | 250 | 105 (8) | 183 (204) |
+| `node-cut` | 750 | **756** (123) | 613 (52) |
+| `host-cut` | 1,200 | 762 (51) | 740 (26) |
+
+The runs on 32 cores that showed the false alarms were not repeated.
