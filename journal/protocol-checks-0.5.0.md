@@ -32,6 +32,9 @@ target, deltas, stale replicas or leader.
 - **Snapshots.** 113 were created and 100 deleted during faults, and all 42 listings were exact. After restores, the files of every in-sync
   replica's node held all 577,536 blocks of the snapshots from before and inside the gap. `verify` found no difference.
 
+A later run used dfaa748b, seed 11 and both options, on a quieter machine. It had two restores of the control store, two serving restores, 43 faults,
+174 freezes, 59 creations and 54 deletions of snapshots, 5.2 million reads and 1.4 million writes, and no violation.
+
 ## The bug
 
 `ok-to-stop` passed for the retired nodes from which a serving restore still fetched its blocks. That answer was harmless while such a volume
@@ -60,5 +63,5 @@ bug was reproduced in the simulator only. `drain --retire` still calls such a no
 
 - No host can read a snapshot, so only the simulator compares a snapshot's contents with its history. The search of the files would also accept a block in freed space.
 - A second serving restore of one volume, on another target, was seen only once.
-- No restore, demotion or snapshot met a rollback of the control store or a salvage, and no two disks failed together.
-- No run used a Linux host, a real disk, or a build with the commits after caea6d37.
+- No serving restore met a rollback of the control store, no volume with demotion or snapshots met a salvage, and no two disks failed together.
+- No run used a Linux host or a real disk.
