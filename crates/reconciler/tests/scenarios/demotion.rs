@@ -237,9 +237,10 @@ fn record_that_is_adopted_after_a_restore_keeps_its_own_lagging_set() {
     let backup = model.store.clone();
     model.drain(&[2], "patch", true);
     model.wait_for_state(&[2], NodeState::Retired);
-    let epoch = model.get_volume().epoch;
+    // A second report of the same record would replace it again.
+    (1..3).for_each(|index| model.kill_node(index));
     model.restore_store(&backup);
-    model.wait_until("the volume has a new epoch", |model| model.read_stored_record().epoch.0 > epoch);
-    let record = model.read_stored_record();
-    assert_eq!((record.iter_required_members().count(), &record.lagging_nodes), (2, &Vec::new()));
+    model
+        .wait_until("it is adopted", |model| model.read_stored_record().iter_required_members().count() == 2);
+    assert_eq!(model.read_stored_record().lagging_nodes, []);
 }
