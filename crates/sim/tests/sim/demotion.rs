@@ -276,3 +276,29 @@ fn every_promise_holds_with_demotion_under_random_faults() {
         run_random_faults(settings).unwrap_or_else(|failure| panic!("{failure}"));
     });
 }
+
+/// Returns the longest request of six busy volumes, all of which have a replica behind the slow link of node 2.
+fn measure_latency_beside_slow_link(allows_demotion: bool) -> Result<Duration, voldrain_sim::Failure> {
+    let mut world =
+        World::new(Settings { allows_demotion, min_window_bytes: Some(8 << 10), ..create_settings(0) });
+    world
+        .create_volumes(&Vec::from_iter((0..6).map(|index| create_shape(&[index % 2, 1 - index % 2, 2]))))?;
+    world.run_for(seconds(3))?;
+    for (node, bytes_per_second) in [(0, 8 << 20), (1, 8 << 20), (2, 1 << 20)] {
+        world.set_link_bandwidth(node, bytes_per_second);
+    }
+    world.set_deep_writes(0, &Vec::from_iter(0..6), 4, 1);
+    world.run_for(seconds(10))?;
+    world.set_deep_writes(0, &[], 0, 0);
+    world.wait_for_idle_hosts()?;
+    Ok(world.take_max_latency())
+}
+
+/// See docs/known-issues.md.
+#[test]
+#[should_panic(expected = "demotion has lengthened the pause")]
+fn demotion_does_not_lengthen_the_pause_beside_a_saturated_link() {
+    let [without, with] =
+        [false, true].map(|allows_demotion| measure_latency_beside_slow_link(allows_demotion).unwrap());
+    assert!(with < 2 * without, "demotion has lengthened the pause from {without:?} to {with:?}");
+}
