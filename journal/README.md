@@ -22,6 +22,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Replication invariants: what the first draft got wrong](replication-invariants.md)
 - [Starting an epoch in one sync](activation.md)
 - [Catch-up by block stamps, pulled by the receiver](block-stamps.md)
+- [Demotion: masking one late member](demotion.md)
 - [Read confirmation against a read lease](read-lease.md)
 - [Volume histories](volume-histories.md)
 - [A copy's log record names how far its source had come](copy-sources.md)
