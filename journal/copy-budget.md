@@ -37,6 +37,10 @@ All nodes shared that disk. fio wrote 1,610 MB/s to it in sequence, and in block
 
 Three runs of the first version (e28b73d7), with four such clusters on the machine at once, gave 69 to 80 MB/s for the catch-up, 109 to 209 for the rebuild, and 69 to 84 for balancing, which had been 2. The write p99 was 1.4 to 2.6 times the control's.
 
+[Alternating runs against 0.4.0](../docs/benchmarks.md#copy-rates) on four nodes show what changed. The catch-up is 1.8 times as fast at about the same p99, and balancing about 40 times as fast. **The rebuild is a quarter slower**, with a lower p99: the old budget was beyond the new bound too. Those runs compare whole releases, so they include the other changes to the data path. Two earlier pairs ran beside a build and are left out; in one of their controls the p99 was 2 s, for an unknown reason.
+
+One run of balancing on the 32 cores, with 8 GiB in 60 volumes, ended at once without a move. Its cause was not found, and it did not recur with less data.
+
 **Only verification meets its goal.** The rates of catch-up, rebuild and balancing are missed, and so is the bound on p99 for catch-up and balancing.
 
 ## What stands in the way
