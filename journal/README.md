@@ -22,7 +22,6 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Replication invariants: what the first draft got wrong](replication-invariants.md)
 - [Starting an epoch in one sync](activation.md)
 - [Catch-up by block stamps, pulled by the receiver](block-stamps.md)
-- [Demotion: masking one late member](demotion.md)
 - [Read confirmation against a read lease](read-lease.md)
 - [Volume histories](volume-histories.md)
 - [A copy's log record names how far its source had come](copy-sources.md)
@@ -33,6 +32,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [One comparison for the blocks of 0.2.0](checksum-conversion.md)
 - [Serving during a restore](serving-restore.md)
 - [Snapshots through every catch-up](snapshot-catch-up.md)
+- [Demotion: masking one late member](demotion.md)
 
 ## Flow control
 
@@ -78,6 +78,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [A budget that follows the hosts' p99](copy-budget.md)
 - [Snapshots in the engine: one sparse map for each](snapshot-maps.md)
 - [Which thread submits disk I/O](disk-submission.md)
+- [Memory and metadata follow the stored data](map-memory.md)
 
 ## The node
 
@@ -146,3 +147,4 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Local clusters](local-clusters.md)
 - [Reviews of changed tests](test-reviews.md)
 - [CI runs its jobs in parallel](parallel-ci.md)
+- [Checks of the protocol changes of 0.5.0 on real processes](protocol-checks-0.5.0.md)
