@@ -43,6 +43,9 @@ The former run already linked each executable once. Only clippy and the build of
 On a quiet machine with 32 Xeon cores, a fresh clone of dfaa748b passed in 717 s, against 1,655 s before. The packages, the guest image and the Kubernetes tools were already installed. The build took 184 s, and the longest job after it 533 s.
 Beside other work at a load average of 300, no rig's emulated guests started within their 5 minutes.
 
+With `integrations` beside `tests`, the load average reached 150 to 200, and `one_of_30_nodes_that_returns_with_a_slow_disk_holds_the_rollout_and_is_named` failed in one of four runs. The gate suspected the canary's
+disk, never degraded it, and released the next wave. The cause in the detector is not established, and the case is a known issue without a test of its own. `integrations` now starts after `tests`, as it did before the jobs were parallel.
+
 ## Flakiness
 
 No threshold, workload, seed or assertion of a fault test changed, and nothing is retried.
