@@ -14,9 +14,19 @@ An ordinary skip commits a damaged tail, so it now stops before a placeholder, w
 
 That replica lost the start of a delta, because a skip after a hole was dropped, so it copied the whole volume while writes waited (`recheck19-delta-with-lost-creation-copies-volume`, by a model that rechecked this fix). An empty replica now takes such a skip. If the hole held the skip itself, the delta still copies everything, as it did before: the target's next skip would have to turn a replica with entries into a delta, and there was no time to try that. `delta_whose_start_is_in_a_corrupt_log_frame_copies_no_earlier_write` is expected to fail.
 
-**Open.** Uncommitted entries are still dropped in two cases. If the hole held the first entry of their epoch, the epochs of the lost positions are unknown, and so is whether the hole truncated the tail: a later commit in that epoch would prove discarded entries.
-A second hole may have truncated the entries between the two, and their blocks may have been reused. Keeping either needs a stored list of entries outside the tail, which is a change of format.
+**An epoch's start, and a second hole.** Uncommitted entries were still dropped in two cases, and the guess was again that they need a stored list outside the tail. They do not.
+
+| Case | Obstacle | Rule |
+|---|---|---|
+| The hole held the first entry of their epoch | The epochs of the lost positions are unknown, and so is whether the hole truncated the tail. A later commit in the new epoch would prove discarded entries | The last placeholder has the new epoch, and the others the old one. No position proves anything across a placeholder that starts an epoch |
+| A second hole follows them | It may have truncated them | They are held until the next entry. One of the same epoch shows that nothing was truncated. Otherwise they go into the tail behind placeholders |
+
+Giving every placeholder the new epoch was rejected: the salvaged lineage would end the old epoch too early, and exclude a member that had committed more of it. Such a tail also outranks a member that lacks the new epoch, and a salvage dropped that member's tail, although it may have the lost entries. So a salvage now declares the end of each epoch in a kept tail committed.
+The fear that a truncated entry's blocks are reused was wrong, because freed blocks wait for a checkpoint, which ends the replay's range.
+
+A seeded comparison of 50,000 random logs, each with up to four holes, with their complete replays found one fault of the first version: a truncation that removed the run after the second hole left the next entry attached to the first run.
+Entries of an earlier epoch than the last that no record proves committed are still dropped once a later epoch is committed, because the hole may have truncated them. So are those behind more than 16,384 lost entries that include an epoch's start.
 
 **Cost.** None. No record, field or tag is new. Earlier builds never stored a write without data, or volume 0.
 
-**Tests.** In `engine/tests/store/corruption.rs`, the tests with `corrupt_log_frame` in their names, of which those of an epoch's and a delta's start are expected to fail, and `replication/tests/replicators/log_holes.rs`.
+**Tests.** In `engine/tests/store/corruption.rs`, the tests with `corrupt_log_frame` in their names, of which that of a delta's start is expected to fail, `storage/tests/log_damage.rs`, and `replication/tests/replicators/log_holes.rs`.

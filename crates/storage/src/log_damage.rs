@@ -3,21 +3,43 @@
 //! A hole may have held records of any replica. A replica is unaffected if its next entry continues its
 //! log. Every other one gets `has_lost_records`, and keeps its later writes behind a gap, so that
 //! replication copies only what the hole held. If the hole's last entries are not known to be committed, placeholders take
-//! their positions in the tail instead. `RecentSnapshots` supplies the snapshots that the hole created or deleted.
+//! their positions in the tail instead, where a salvage finds the later entries. `RecentSnapshots` supplies the snapshots that the hole created or deleted.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
 
-use voldrain_types::{Position, ReplicaId, SequenceNumber};
+use voldrain_types::{Epoch, Position, ReplicaId, SequenceNumber};
 
 use crate::{Entry, Lineage, Operation, RecentSnapshots, Record, ReplicaState};
 
+/// Limits the placeholders before an epoch's start. It exceeds a frame's entries, so a longer hole held a skip.
+const MAX_PLACEHOLDER_COUNT: u64 = 1 << 14;
+
 enum Progress {
     /// No entry has followed the hole. `had_lost_records` is the replica's state before the hole.
-    Unknown { had_lost_records: bool },
-    /// These consecutive entries follow the hole. The position before them is not known to be committed yet.
-    Disconnected { entries: Vec<Entry>, committed: SequenceNumber },
+    Unknown {
+        had_lost_records: bool,
+    },
+    Disconnected(DisconnectedEntries),
     /// The log continues behind a gap.
     Reconnected,
+}
+
+/// The entries that follow a hole, while the position before them is not known to be committed.
+#[derive(Default)]
+struct DisconnectedEntries {
+    /// Each run is consecutive and follows a hole. The holes between two runs lie within one epoch.
+    runs: VecDeque<Vec<Entry>>,
+    committed: SequenceNumber,
+    /// A further hole follows the last run. It may have truncated that run, so a commit proves nothing about it.
+    is_before_hole: bool,
+}
+
+/// The records for one replica, with the state that they lead to.
+struct Translation<'a> {
+    state: Cow<'a, ReplicaState>,
+    recent_snapshots: Option<&'a RecentSnapshots>,
+    records: Vec<Record>,
 }
 
 #[derive(Default)]
@@ -42,8 +64,10 @@ impl LogDamage {
     /// Notes that the last hole may have held records of `replica`.
     pub fn mark_replica(&mut self, replica: ReplicaId, state: &mut ReplicaState) {
         let had_lost_records = std::mem::replace(&mut state.has_lost_records, true);
-        if !matches!(self.replicas.get(&replica), Some(Progress::Unknown { .. })) {
-            self.replicas.insert(replica, Progress::Unknown { had_lost_records });
+        match self.replicas.get_mut(&replica) {
+            Some(Progress::Unknown { .. }) => {}
+            Some(Progress::Disconnected(entries)) => entries.is_before_hole = true,
+            _ => _ = self.replicas.insert(replica, Progress::Unknown { had_lost_records }),
         }
     }
 
@@ -104,18 +128,29 @@ impl LogDamage {
                 *progress = Progress::Reconnected;
                 vec![record]
             }
-            (Progress::Disconnected { entries, .. }, Record::Append { entry, committed }) => {
-                entries.push(entry);
-                progress.reconnect(state, committed, recent)
-            }
-            (Progress::Unknown { .. }, Record::Append { entry, committed }) => {
-                *progress = Progress::Disconnected { entries: vec![entry], committed };
-                progress.reconnect(state, committed, recent)
-            }
-            (_, Record::Commit(committed)) => progress.reconnect(state, committed, recent),
-            (_, Record::Truncate(_) | Record::Skip { .. }) => {
-                *progress = Progress::Unknown { had_lost_records: true };
-                Vec::new()
+            (
+                _,
+                record @ (Record::Append { .. }
+                | Record::Commit(_)
+                | Record::Truncate(_)
+                | Record::Skip { .. }),
+            ) => {
+                let mut entries = match std::mem::replace(progress, Progress::Reconnected) {
+                    Progress::Disconnected(entries) => entries,
+                    unknown if matches!(record, Record::Commit(_)) => {
+                        *progress = unknown;
+                        return Vec::new();
+                    }
+                    _ => DisconnectedEntries::default(),
+                };
+                let mut translation = Translation::new(state, recent);
+                entries.add_record(record, &mut translation);
+                if entries.runs.is_empty() {
+                    *progress = Progress::Unknown { had_lost_records: true };
+                } else if !entries.reconnect_runs(&mut translation) {
+                    *progress = Progress::Disconnected(entries);
+                }
+                translation.records
             }
         };
         if self.replicas.get(&replica).is_none_or(|progress| matches!(progress, Progress::Reconnected)) {
@@ -126,51 +161,123 @@ impl LogDamage {
 
     /// Returns the records that keep the entries which are still disconnected at the end of the log, for a salvage.
     pub fn finish_replica(&mut self, replica: ReplicaId, state: &ReplicaState) -> Vec<Record> {
-        let Some(Progress::Disconnected { entries, committed }) = self.replicas.remove(&replica) else {
-            return Vec::new();
-        };
-        let (first, last) = (entries[0].position, state.get_last_position());
-        // If the hole held the start of an epoch, neither the positions in it nor the fate of the tail are known.
-        if first.epoch != last.epoch || first <= last || state.tail.iter().any(Entry::is_placeholder) {
-            return Vec::new();
+        let mut translation = Translation::new(state, self.recent_snapshots.get(&replica));
+        if let Some(Progress::Disconnected(mut entries)) = self.replicas.remove(&replica) {
+            entries.append_to_tail(&mut translation);
         }
-        let lost_sequences = committed.max(last.sequence).0 + 1..first.sequence.0;
-        let positions =
-            lost_sequences.map(|sequence| Position { sequence: SequenceNumber(sequence), ..first });
-        let entries = positions.map(Entry::new_placeholder).chain(entries);
-        if committed <= last.sequence {
-            return entries.map(|entry| Record::Append { entry, committed }).collect();
-        }
-        Progress::Disconnected { entries: entries.collect(), committed }.reconnect(
-            state,
-            committed,
-            self.recent_snapshots.get(&replica),
-        )
+        translation.records
     }
 }
 
-impl Progress {
-    /// Continues the log at the first entry after the hole, if `committed` includes the position that it skips to.
-    fn reconnect(
-        &mut self,
-        state: &ReplicaState,
-        committed: SequenceNumber,
-        recent: Option<&RecentSnapshots>,
-    ) -> Vec<Record> {
-        let Self::Disconnected { entries, committed: max_committed } = self else { return Vec::new() };
-        *max_committed = committed.max(*max_committed);
-        let Entry { position, operation } = &entries[0];
+impl DisconnectedEntries {
+    /// Takes an append, a commit, a truncation or a skip.
+    fn add_record(&mut self, record: Record, translation: &mut Translation) {
+        match record {
+            Record::Append { entry, committed } => {
+                let last = self.runs.back().and_then(|run| run.last()).map(|entry| entry.position);
+                let is_within_epoch =
+                    last.is_some_and(|last| last.epoch == entry.position.epoch && last < entry.position);
+                // A truncation may have removed the run that followed a hole.
+                self.is_before_hole |=
+                    last.is_some_and(|last| last.sequence.next() != entry.position.sequence);
+                if self.is_before_hole && !is_within_epoch {
+                    self.append_to_tail(translation);
+                }
+                match self.runs.back_mut().filter(|_| !self.is_before_hole) {
+                    Some(run) => run.push(entry),
+                    None => self.runs.push_back(vec![entry]),
+                }
+                (self.committed, self.is_before_hole) = (self.committed.max(committed), false);
+            }
+            Record::Commit(_) if self.is_before_hole => {}
+            Record::Commit(committed) => self.committed = self.committed.max(committed),
+            Record::Truncate(sequence) => {
+                self.runs.iter_mut().for_each(|run| run.retain(|entry| entry.position.sequence <= sequence));
+                self.runs.retain(|run| !run.is_empty());
+            }
+            _ => self.runs.clear(),
+        }
+    }
+
+    /// Continues the log at each run whose preceding position is committed. Returns whether no run remains.
+    fn reconnect_runs(&mut self, translation: &mut Translation) -> bool {
+        let committed = self.committed;
+        while let Some(run) =
+            self.runs.pop_front_if(|run| translation.get_hole_end(&run[0]).sequence <= committed)
+        {
+            translation.skip_to_run(run, committed);
+        }
+        self.runs.is_empty()
+    }
+
+    /// Moves all runs into the tail, each behind placeholders.
+    fn append_to_tail(&mut self, translation: &mut Translation) {
+        let Self { runs, committed, .. } = std::mem::take(self);
+        for run in runs {
+            let (hole_end, last) = (translation.get_hole_end(&run[0]), translation.state.get_last_position());
+            if hole_end.epoch > last.epoch {
+                translation.append_run_of_later_epoch(run, hole_end);
+            } else if run[0].position > last {
+                translation.append_run_of_same_epoch(run, committed);
+            }
+        }
+    }
+}
+
+impl<'a> Translation<'a> {
+    fn new(state: &'a ReplicaState, recent_snapshots: Option<&'a RecentSnapshots>) -> Self {
+        Self { state: Cow::Borrowed(state), recent_snapshots, records: Vec::new() }
+    }
+
+    fn add_records(&mut self, records: impl IntoIterator<Item = Record>) {
+        for record in records {
+            self.state.to_mut().apply(&record, drop);
+            self.records.push(record);
+        }
+    }
+
+    /// Returns the last position before the blocks that `first_entry` and its successors change.
+    fn get_hole_end(&self, first_entry: &Entry) -> Position {
+        let (Entry { position, operation }, last) = (first_entry, self.state.get_last_position());
         // Only the first entry of an epoch, which changes no block, has a predecessor in another epoch.
-        let last = state.get_last_position();
         let is_within_epoch = last.epoch == position.epoch && last < *position;
-        let to = match operation {
+        match operation {
             Operation::StartEpoch if !is_within_epoch => *position,
             _ => Position { sequence: SequenceNumber(position.sequence.0 - 1), ..*position },
-        };
-        if to.sequence > committed {
-            return Vec::new();
         }
-        let later_entries = entries.drain(..).filter(|entry| entry.position > to);
+    }
+
+    fn append_run_of_same_epoch(&mut self, run: Vec<Entry>, committed: SequenceNumber) {
+        let (first, last) = (run[0].position, self.state.get_last_position());
+        let placeholders = list_placeholders(first.epoch, committed.max(last.sequence), first.sequence);
+        let entries = Vec::from_iter(placeholders.chain(run));
+        if committed > last.sequence {
+            return self.skip_to_run(entries, committed);
+        }
+        let committed = committed.min(self.state.find_proven_sequence(last).unwrap_or_default());
+        self.add_records(entries.into_iter().map(|entry| Record::Append { entry, committed }));
+    }
+
+    /// The hole held the start of an epoch, so neither the epochs of its positions nor the fate of the tail are known. Its
+    /// last placeholder starts the new epoch, and `ReplicaState::find_proven_sequence` proves nothing across that one.
+    fn append_run_of_later_epoch(&mut self, run: Vec<Entry>, hole_end: Position) {
+        let (committed, last) = (self.state.committed.sequence, self.state.get_last_position());
+        if hole_end.sequence <= committed || hole_end.sequence.0 > last.sequence.0 + MAX_PLACEHOLDER_COUNT {
+            return;
+        }
+        if last.sequence >= hole_end.sequence {
+            self.add_records([Record::Truncate(SequenceNumber(hole_end.sequence.0 - 1))]);
+        }
+        let entries = list_placeholders(last.epoch, last.sequence, hole_end.sequence)
+            .chain([Entry::new_placeholder(hole_end)])
+            .chain(run.into_iter().filter(|entry| entry.position > hole_end));
+        self.add_records(entries.map(|entry| Record::Append { entry, committed }));
+    }
+
+    /// Continues the log at `run`. `committed` includes the position before it.
+    fn skip_to_run(&mut self, run: Vec<Entry>, committed: SequenceNumber) {
+        let (to, state, recent) = (self.get_hole_end(&run[0]), &*self.state, self.recent_snapshots);
+        let later_entries = run.into_iter().filter(|entry| entry.position > to);
         let appends = later_entries.map(|entry| Record::Append { entry, committed });
         let proven = state.find_proven_sequence(to);
         let mut snapshots = state.snapshots.clone();
@@ -192,11 +299,18 @@ impl Progress {
         let lineage =
             if to.epoch == state.committed.epoch { state.lineage.clone() } else { Lineage::default() };
         let skip = Record::Skip { to, delta_start: None, lineage, snapshots };
-        let records =
-            proven.map(Record::Commit).into_iter().chain([skip]).chain(releases).chain(appends).collect();
-        *self = Self::Reconnected;
-        records
+        self.add_records(proven.map(Record::Commit).into_iter().chain([skip]).chain(releases).chain(appends));
     }
+}
+
+/// Returns the placeholders for the numbers between `after` and `end`.
+fn list_placeholders(
+    epoch: Epoch,
+    after: SequenceNumber,
+    end: SequenceNumber,
+) -> impl Iterator<Item = Entry> {
+    (after.0 + 1..end.0)
+        .map(move |sequence| Entry::new_placeholder(Position { epoch, sequence: SequenceNumber(sequence) }))
 }
 
 /// Whether `entry` shows that the hole held nothing that `state` needs. Copies into a gap or a delta

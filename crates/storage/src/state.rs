@@ -285,9 +285,19 @@ impl ReplicaState {
 
     /// Returns the last entry of the tail that the committed position `known` proves committed: entries of
     /// one epoch were numbered by one target, so the lower ones precede `known` in its log. It precedes every
-    /// placeholder, because no gap would cover a committed one.
+    /// placeholder, because no gap would cover a committed one. A placeholder that starts an epoch stands for a hole which
+    /// may have truncated the entries before it, so a later position proves none of them.
     pub fn find_proven_sequence(&self, known: Position) -> Option<SequenceNumber> {
         let proven = self.find_salvaged_sequence(known)?;
+        let epochs =
+            std::iter::once(self.committed.epoch).chain(self.tail.iter().map(|entry| entry.position.epoch));
+        if self.tail.iter().zip(epochs).any(|(entry, previous_epoch)| {
+            entry.is_placeholder()
+                && entry.position.epoch != previous_epoch
+                && entry.position.sequence <= proven
+        }) {
+            return None;
+        }
         let placeholder = self.tail.iter().find(|entry| entry.is_placeholder());
         Some(placeholder.map_or(proven, |entry| proven.min(SequenceNumber(entry.position.sequence.0 - 1))))
     }

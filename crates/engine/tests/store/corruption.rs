@@ -469,9 +469,7 @@ fn entry_that_was_in_flight_beside_that_of_a_corrupt_log_frame_is_kept_for_a_sal
     );
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the intact entry is lost")]
 fn entry_that_was_in_flight_beside_an_epoch_start_in_a_corrupt_log_frame_is_kept_for_a_salvage() {
     let (disk, mut store) = create_store(1);
     for (block, epoch, committed) in [(0, 1, 0), (1, 2, 1), (2, 2, 1)] {

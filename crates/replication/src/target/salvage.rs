@@ -99,18 +99,19 @@ pub(super) fn plan_salvage(logs: &[(&Member, &LogSummary)]) -> (Position, Vec<Po
         ..(*summary).clone()
     }));
     let logs = &Vec::from_iter(logs.iter().map(|(member, _)| *member).zip(&summaries));
-    let find_last_kept = |(_, summary): &(&Member, &LogSummary)| {
+    // The end of each epoch counts, because it also proves the entries of a member that lacks the next epoch.
+    let list_kept_ends = |(_, summary): &(&Member, &LogSummary)| {
         let advanced_logs = logs.iter().filter(|(_, other)| {
             other.get_last_position() > summary.get_last_position()
                 && !other.lacks_committed(summary.committed)
         });
         let limit =
             advanced_logs.map(|(member, _)| member.get_delta_start().unwrap_or_default().sequence).min();
-        summary
-            .tail_positions
-            .iter()
-            .rfind(|position| limit.is_none_or(|limit| position.sequence <= limit))
-            .copied()
+        let is_kept = |position: &Position| limit.is_none_or(|limit| position.sequence <= limit);
+        let kept = &summary.tail_positions[..summary.tail_positions.partition_point(is_kept)];
+        Vec::from_iter(
+            kept.chunk_by(|first, second| first.epoch == second.epoch).flat_map(<[_]>::last).copied(),
+        )
     };
     let last_positions = logs.iter().map(|(_, summary)| summary.get_last_position());
     let last_sequence = last_positions.clone().map(|position| position.sequence).max().unwrap_or_default();
@@ -118,7 +119,7 @@ pub(super) fn plan_salvage(logs: &[(&Member, &LogSummary)]) -> (Position, Vec<Po
         epoch: last_positions.max().unwrap_or_default().epoch,
         sequence: SequenceNumber(last_sequence.0 + SEQUENCE_JUMP),
     };
-    let mut positions = Vec::from_iter(logs.iter().filter_map(find_last_kept));
+    let mut positions = Vec::from_iter(logs.iter().flat_map(list_kept_ends));
     for (_, summary) in logs {
         positions.extend(
             logs.iter().flat_map(|(_, other)| summary.list_tail_proofs(&other.lineage, other.committed)),

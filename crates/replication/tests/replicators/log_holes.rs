@@ -14,15 +14,36 @@ fn build_block(block: u64) -> Bytes {
 /// Returns a cluster that has crashed with writes of blocks 0 to 3 in flight. Each replica has logged each in its own
 /// frame, and has lost the frame of the block that `lost_blocks` has for its node.
 fn start_crashed_cluster(lost_blocks: &[Option<u64>]) -> Cluster {
+    let logs = Vec::from_iter(lost_blocks.iter().map(|block| CrashedLog::new(block.as_slice())));
+    start_cluster_with_logs(&logs)
+}
+
+#[derive(Clone, Copy)]
+struct CrashedLog<'a> {
+    block_count: u64,
+    lost_blocks: &'a [u64],
+    /// The write of this block starts the next epoch.
+    epoch_start_block: u64,
+}
+
+impl<'a> CrashedLog<'a> {
+    fn new(lost_blocks: &'a [u64]) -> Self {
+        Self { block_count: 4, lost_blocks, epoch_start_block: u64::MAX }
+    }
+}
+
+fn start_cluster_with_logs(logs: &[CrashedLog]) -> Cluster {
     let mut cluster = Cluster::start();
     cluster.write_back();
-    for (node, lost_block) in lost_blocks.iter().enumerate() {
+    for (node, log) in logs.iter().enumerate() {
         let disk = cluster.disks[node].clone_disk();
         let (mut store, replica) = (open_store(&disk), ReplicaId(node as u64));
         let committed = store.get_state(replica).unwrap().get_last_position();
-        for block in 0..4 {
-            let position =
-                Position { sequence: SequenceNumber(committed.sequence.0 + 1 + block), ..committed };
+        for block in 0..log.block_count {
+            let position = Position {
+                epoch: Epoch(committed.epoch.0 + u64::from(block >= log.epoch_start_block)),
+                sequence: SequenceNumber(committed.sequence.0 + 1 + block),
+            };
             let entry = Entry {
                 position,
                 operation: Operation::Write { first_block: block, data: build_block(block) },
@@ -31,14 +52,15 @@ fn start_crashed_cluster(lost_blocks: &[Option<u64>]) -> Cluster {
             store.run_requests();
         }
         drop(store);
-        lost_block.iter().for_each(|block| corrupt_frame_header(&disk, &build_block(*block)));
+        log.lost_blocks.iter().for_each(|block| corrupt_frame_header(&disk, &build_block(*block)));
         // The second start finds the state that the first has saved.
         drop(open_store(&disk));
         cluster.replicators[node] = start_replicator(node as u32, build_config(), open_store(&disk));
         cluster.disks[node] = disk;
     }
-    let (record, replica_count) = (&mut cluster.records[0], lost_blocks.len() as u8);
-    record.members.truncate(lost_blocks.len());
+    let (record, replica_count) = (&mut cluster.records[0], logs.len() as u8);
+    record.members.truncate(logs.len());
+    record.epoch.0 += u64::from(logs.iter().any(|log| log.epoch_start_block < log.block_count));
     (record.replica_count, record.min_copies) = (replica_count, replica_count.min(2));
     cluster
 }
@@ -57,11 +79,16 @@ fn corrupt_frame_header(disk: &MemoryDisk, data: &[u8]) {
 
 #[track_caller]
 fn assert_blocks(cluster: &mut Cluster, lost_block: Option<u64>) {
+    assert_only_blocks_are_lost(cluster, lost_block.as_slice());
+}
+
+#[track_caller]
+fn assert_only_blocks_are_lost(cluster: &mut Cluster, lost_blocks: &[u64]) {
     for node in 0..cluster.records[0].members.len() as u32 {
         cluster.move_target(node, None);
         for block in 0..4 {
             let expected =
-                if lost_block == Some(block) { vec![0; BLOCK_SIZE].into() } else { build_block(block) };
+                if lost_blocks.contains(&block) { vec![0; BLOCK_SIZE].into() } else { build_block(block) };
             let result = cluster.run_request(build_read(block..block + 1));
             assert!(result == Some(Ok(expected)), "node {node} has other data in block {block}");
         }
@@ -84,6 +111,39 @@ fn salvage_merges_replicas_that_have_lost_different_frames() {
     let mut cluster = start_crashed_cluster(&[Some(1), Some(2)]);
     cluster.salvage_volume(0);
     assert_blocks(&mut cluster, None);
+}
+
+#[test]
+fn salvage_keeps_the_intact_writes_around_a_lost_epoch_start_and_between_two_lost_frames() {
+    let cases: [(&[u64], u64); 5] =
+        [(&[1], 1), (&[1, 2], 2), (&[0, 2], u64::MAX), (&[0, 2], 0), (&[0, 2], 2)];
+    for (lost_blocks, epoch_start_block) in cases {
+        let mut cluster =
+            start_cluster_with_logs(&[CrashedLog { epoch_start_block, ..CrashedLog::new(lost_blocks) }]);
+        cluster.salvage_volume(0);
+        assert_only_blocks_are_lost(&mut cluster, lost_blocks);
+    }
+}
+
+#[test]
+fn salvage_takes_a_write_before_a_lost_epoch_start_from_a_member_that_lacks_that_epoch() {
+    let damaged_log = CrashedLog { epoch_start_block: 2, ..CrashedLog::new(&[1, 2]) };
+    let mut cluster =
+        start_cluster_with_logs(&[damaged_log, CrashedLog { block_count: 2, ..CrashedLog::new(&[]) }]);
+    cluster.salvage_volume(0);
+    assert_blocks(&mut cluster, Some(2));
+}
+
+#[test]
+fn replica_is_sent_the_writes_around_its_lost_epoch_start_again() {
+    for target in 0..2 {
+        let intact_log = CrashedLog { epoch_start_block: 2, ..CrashedLog::new(&[]) };
+        let damaged_log = CrashedLog { lost_blocks: &[1, 2], ..intact_log };
+        let mut cluster = start_cluster_with_logs(&[intact_log, damaged_log, intact_log]);
+        cluster.move_target(target, None);
+        cluster.write_back();
+        assert_blocks(&mut cluster, None);
+    }
 }
 
 #[test]
