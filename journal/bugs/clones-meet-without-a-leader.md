@@ -29,7 +29,7 @@ After such a restart the ages are lost, so the path that stays may be the clone'
 | After a node's crash, evict the associations that began shortly before it | An eviction lasts until `delete conflict`, so one machine that booted before a crash would lose its working paths. If it ended by itself, the clone's kernel would reconnect |
 | Admit no association without a leader | Stops reconnects in an outage of the control plane, and a refusal can be lost on its way to a leader too |
 
-None was built. `identical_clones_do_not_both_keep_a_path_if_the_refusing_nodes_crash_before_their_saves` is expected to fail.
+The first was tried in the simulator: the nodes held the Connect instead of refusing it, as they would while their saves were slow, and crashed. Both machines kept a path, as before. The window runs from the detection to the end of the save whenever the refusal is sent, so holding the refusal does not shorten it. The others were not built. `identical_clones_do_not_both_keep_a_path_if_the_refusing_nodes_crash_before_their_saves` is expected to fail.
 
 A model suspected by reading that a declared address, which also changes the record, discards a saved refusal. It does, and a separate revision for ends and takeovers changed nothing in a scenario: only the agent declares addresses, and its conflicts end by themselves, because its clone repeats the Connect and is refused again. That change was not kept.
 
