@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::prelude::*;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -18,10 +18,10 @@ use crate::volume::Volume;
 #[derive(Clone, Copy, clap::Args)]
 pub struct Features {
     /// Allow demotion on all volumes. During faults, stall single nodes and turn demotion off and on
-    #[arg(long, conflicts_with = "upgrade_from")]
+    #[arg(long)]
     pub demotion: bool,
     /// Create and delete snapshots during faults
-    #[arg(long, conflicts_with = "upgrade_from")]
+    #[arg(long)]
     pub snapshots: bool,
 }
 
@@ -30,6 +30,15 @@ impl Features {
     pub async fn apply_demotion(self, api: &Api, volume: &Volume) -> Result<()> {
         if self.demotion {
             api.post(&format!("{}/set", volume.get_api_path()), json!({"demotion": true})).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the run has not exercised a selected feature, because it then shows nothing about that feature.
+    pub fn check_coverage(self) -> Result<()> {
+        let features = [(self.demotion, "early_writes"), (self.snapshots, "snapshots.created")];
+        for (is_selected, name) in features {
+            ensure!(!is_selected || report::get_value(name) > 0, "the run ended with {name} = 0");
         }
         Ok(())
     }

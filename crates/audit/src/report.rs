@@ -49,6 +49,11 @@ pub fn raise_maximum(name: &str, value: u64) {
     REPORT.with_borrow_mut(|report| report.raise_maximum(name.to_owned(), value));
 }
 
+/// Returns the count or the maximum with this name, or 0.
+pub fn get_value(name: &str) -> u64 {
+    REPORT.with_borrow(|report| report.counts.get(name).or(report.maxima.get(name)).copied().unwrap_or(0))
+}
+
 pub fn add_violation(kind: &str, message: String) {
     add_count(&format!("violations.{kind}"), 1);
     REPORT.with_borrow_mut(|report| {

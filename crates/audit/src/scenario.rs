@@ -58,6 +58,9 @@ pub struct RunOptions {
     /// can exceed the recovery timeout on an overloaded machine
     #[arg(long)]
     pub move_bandwidth: Option<String>,
+    /// The shards of each node [default: 1 or 2, by the seed]
+    #[arg(long)]
+    pub shards: Option<u64>,
     #[command(flatten)]
     pub features: Features,
     /// Run only the procedures, without episodes of faults between them
@@ -80,6 +83,7 @@ pub struct Fixture {
     /// The selected faults that the cluster's layout allows.
     pub faults: Vec<Fault>,
     pub can_inject_disk_errors: bool,
+    pub can_cut_power: bool,
     /// The executable of `--upgrade-from`.
     pub old_binary: Option<PathBuf>,
     pub features: Features,
@@ -91,11 +95,16 @@ impl Fixture {
         Some(&*node.program.borrow()) == self.old_binary.as_ref()
     }
 
+    /// Demotion and snapshots need the new release on every node.
+    pub fn is_upgraded(&self) -> bool {
+        !self.cluster.nodes.iter().any(|node| self.has_old_binary(node))
+    }
+
     pub async fn check_recovery(&self) -> Result<()> {
         self.cluster.list_daemons().for_each(|daemon| daemon.check_running());
         ensure!(!report::has_violations(), "the run ended at its first violation");
         check_recovery(&self.api, &self.load, &self.operator).await?;
-        if self.features.snapshots {
+        if self.features.snapshots && self.is_upgraded() {
             self.snapshots.check_listing(&self.api, &self.load).await?;
         }
         record_demotion_metrics(self).await?;
@@ -114,7 +123,7 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
     let directory = &options.get_seed_directory(seed);
     let layout = Layout {
         uses_etcd: seed.is_multiple_of(2),
-        shard_count: 1 + seed / 2 % 2,
+        shard_count: options.shards.unwrap_or(1 + seed / 2 % 2),
         uses_ext4: seed / 4 % 2 == 1,
         has_second_disks: seed / 8 % 2 == 1 && options.upgrade_from.is_none(),
         rebuild_after: if seed % 3 == 2 { "3s" } else { "30m" },
@@ -139,9 +148,6 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
     })
     .await?;
     let load = Load::start(&api, seed, |host_index| get_address(get_host_number(host_index))).await?;
-    for volume in &load.volumes {
-        options.features.apply_demotion(&api, volume).await?;
-    }
     let fixture = Fixture {
         api,
         cluster,
@@ -150,6 +156,7 @@ pub async fn check_local_cluster(options: &RunOptions, seed: u64) -> Result<()> 
         operator: Operator::default(),
         faults,
         can_inject_disk_errors: !layout.uses_io_uring,
+        can_cut_power: layout.uses_ext4,
         old_binary: options.upgrade_from.clone(),
         features: options.features,
         snapshots: SnapshotLedger::default(),
@@ -207,7 +214,11 @@ async fn run_episodes(fixture: &Fixture, options: &RunOptions, seed: u64) -> Res
         run_until(options.duration / 2).await?;
         upgrade_nodes(fixture, last_nodes, &options.binary).await?;
     }
-    run_until(options.duration).await
+    for volume in &fixture.load.volumes {
+        fixture.features.apply_demotion(&fixture.api, volume).await?;
+    }
+    run_until(options.duration).await?;
+    if options.only_procedures { Ok(()) } else { fixture.features.check_coverage() }
 }
 
 pub async fn run_fault_episode(fixture: &Fixture, faults: &[Fault], rng: &mut StdRng) -> Result<()> {
@@ -230,7 +241,7 @@ pub async fn run_fault_episode(fixture: &Fixture, faults: &[Fault], rng: &mut St
     let mut feature_rng = rng.clone();
     let [stall_rng, toggle_rng, snapshot_rng] = std::array::from_fn(|_| StdRng::from_rng(&mut feature_rng));
     let change_snapshots = async {
-        match fixture.features.snapshots {
+        match fixture.features.snapshots && fixture.is_upgraded() {
             true => {
                 fixture.snapshots.make_changes(&fixture.api, &fixture.load, snapshot_rng, &is_finished).await
             }

@@ -104,7 +104,7 @@ pub async fn check_degraded_copies(fixture: &Fixture, rng: &mut StdRng) -> Resul
         tokio::join!(degrade, timeout(Duration::from_secs(6), &mut write_blocks));
     degrade_result?;
     freeze_daemons(&cluster.nodes).await?;
-    check_copy_counts(&nodes, device.volume.tag, acknowledged_count.get()).await?;
+    check_copy_counts(&find_block_holders(&nodes, device.volume.tag, acknowledged_count.get()).await?);
     thaw_daemons(&cluster.nodes)?;
     start_daemons(killed_nodes.iter().copied())?;
     report::add_count("degraded_volumes.writing", u64::from(write_result.is_ok()));
@@ -116,25 +116,33 @@ pub async fn check_degraded_copies(fixture: &Fixture, rng: &mut StdRng) -> Resul
     load.delete_volume(api, &devices).await
 }
 
-/// Requires each of the first `block_count` blocks of the volume with `tag` on `MIN_COPIES` disks.
-async fn check_copy_counts(nodes: &[&Daemon], tag: u32, block_count: usize) -> Result<()> {
+/// For each of the first `block_count` blocks of the volume with `tag`, returns the nodes whose files have it.
+pub async fn find_block_holders<'a>(
+    nodes: &[&'a Daemon],
+    tag: u32,
+    block_count: usize,
+) -> Result<Vec<BTreeSet<&'a str>>> {
     let mut holders = vec![BTreeSet::new(); block_count];
     for node in nodes {
         for path in node.list_shard_files("") {
             for block_index in find_blocks(&fs::read(path).await?, tag).filter(|&index| index < block_count) {
-                holders[block_index].insert(&node.name);
+                holders[block_index].insert(&*node.name);
             }
         }
     }
     report::add_count("blocks_found_on_disks", block_count as u64);
+    Ok(holders)
+}
+
+/// Requires each block on `MIN_COPIES` disks.
+pub fn check_copy_counts(holders: &[BTreeSet<&str>]) {
     if let Some(block_index) = holders.iter().position(|names| names.len() < MIN_COPIES) {
-        let names = &holders[block_index];
+        let (names, block_count) = (&holders[block_index], holders.len());
         report::add_violation(
             "too-few-copies",
             format!("block {block_index} of {block_count} is only on {names:?}"),
         );
     }
-    Ok(())
 }
 
 /// Two replicas are retired and killed, so that new writes are on one full replica and one delta. One of

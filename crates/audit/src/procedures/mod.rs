@@ -4,10 +4,12 @@ mod backup;
 mod copies;
 mod deallocation;
 mod degradation;
+mod demotion;
 mod disks;
 mod exclusion;
 mod fencing;
 mod identity;
+mod leadership;
 mod maintenance;
 mod overrides;
 mod placement;
@@ -61,13 +63,19 @@ pub enum Procedure {
     DegradedNode,
     DrainUnderOverload,
     ServingRestore,
+    LaggingReplica,
+    DeposedLeader,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
     use Procedure::*;
     let has_second_disks = fixture.cluster.nodes[0].second_disk.is_some();
-    let procedure =
-        if matches!(procedure, DiskReplacement) && !has_second_disks { StoreRestore } else { procedure };
+    let procedure = match procedure {
+        DiskReplacement if !has_second_disks => StoreRestore,
+        DeposedLeader if fixture.cluster.etcd_members.is_empty() => DeposedTarget,
+        LaggingReplica if !fixture.is_upgraded() => Acknowledgements,
+        _ => procedure,
+    };
     // A balancing of an earlier episode would move the replicas that a procedure places on certain nodes.
     fixture.api.require(json!({"condition": "replicas-balanced"})).await?;
     report::log(format!("procedure {procedure:?}"));
@@ -85,6 +93,8 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         DegradedCopies => copies::check_degraded_copies(fixture, rng).await,
         LossBesideDelta => copies::check_loss_beside_delta(fixture, rng).await,
         ServingRestore => serving_restore::check_serving_restore(fixture, rng).await,
+        DeposedLeader => leadership::check_deposed_leader(fixture, rng).await,
+        LaggingReplica => demotion::check_lagging_replica(fixture, rng).await,
         SingleReplica => copies::check_single_replica(fixture, rng).await,
         DeposedTarget => fencing::check_deposed_target(fixture, true, rng).await,
         StalledEpoch => fencing::check_deposed_target(fixture, false, rng).await,

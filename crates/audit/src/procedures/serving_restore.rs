@@ -54,8 +54,10 @@ pub async fn check_serving_restore(fixture: &Fixture, rng: &mut StdRng) -> Resul
     let block_size = if rng.random_bool(0.3) { 512 } else { 4096 };
     let options = json!({"replica_nodes": list_names(&nodes[..3]), "size": VOLUME_SIZE, "logical_block_size": block_size});
     let devices = load.create_volume(api, options).await?;
-    fixture.features.apply_demotion(api, &devices[0].volume).await?;
-    let has_snapshots = fixture.features.snapshots && block_size == 4096;
+    if fixture.is_upgraded() {
+        fixture.features.apply_demotion(api, &devices[0].volume).await?;
+    }
+    let has_snapshots = fixture.features.snapshots && fixture.is_upgraded() && block_size == 4096;
     let mut snapshots = Vec::new();
     match has_snapshots {
         true => snapshots.push(FullSnapshot::create(api, &devices[0], "before-gap").await?),

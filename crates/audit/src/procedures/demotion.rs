@@ -1,0 +1,149 @@
+//! P1 while a replica is demoted, and failures of the other replicas while it lags.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use rand::prelude::*;
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::copies::{check_copy_counts, find_block_holders};
+use crate::api::{get_text, list_replica_nodes};
+use crate::daemon::{Daemon, freeze_daemons, kill_daemons, list_names, thaw_daemons};
+use crate::faults::draw_duration;
+use crate::report;
+use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
+use crate::volume::{Device, WriteKind};
+
+/// Below the second after which a stalled replica is dropped.
+const MAX_STALL_DURATION: Duration = Duration::from_millis(600);
+/// A busy machine can exhaust a node's demotions, or stall a second replica.
+const MAX_ATTEMPT_COUNT: usize = 6;
+
+/// Repeats `stall_and_crash` until a replica has lacked an acknowledged write.
+pub async fn check_lagging_replica(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        if stall_and_crash(fixture, rng).await? {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("no write was acknowledged beside a frozen follower in {MAX_ATTEMPT_COUNT} attempts")
+}
+
+/// A follower is frozen while a host writes consecutive blocks. All nodes are then frozen, and each replica that the
+/// leader calls in sync must have every acknowledged block in its files. Then `crash_replicas` follows. Returns whether
+/// the follower lacked a block.
+async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng) -> Result<bool> {
+    let Fixture { api, cluster, load, .. } = fixture;
+    let mut nodes = cluster.shuffle_nodes(rng);
+    let replica_count = [3, 3, 3, 4][rng.random_range(0..4)];
+    let options = json!({"replica_nodes": list_names(&nodes[..replica_count]), "demotion": true});
+    let devices = load.create_volume(api, options).await?;
+    let path = devices[0].volume.get_api_path();
+    api.require(json!({"condition": "volumes-healthy"})).await?;
+    let record = api.get(&path).await?;
+    nodes[..replica_count].sort_by_key(|node| node.name != get_text(&record["target_node"]));
+    let (replicas, follower) = (&nodes[..replica_count], nodes[replica_count - 1]);
+
+    let (acknowledged_count, is_finished) = (Cell::new(0), Cell::new(false));
+    let write_blocks = async {
+        while !is_finished.get() && acknowledged_count.get() < devices[0].volume.get_block_count() {
+            let block_index = acknowledged_count.get();
+            devices[0].write_blocks(block_index..block_index + 1, WriteKind::Data).await;
+            acknowledged_count.set(block_index + 1);
+        }
+    };
+    let inject_faults = async {
+        sleep(draw_duration(rng, 0..50)).await;
+        follower.freeze().await?;
+        // Above 512, the target's window for the follower is full.
+        let final_count = acknowledged_count.get() + [2, 10, 100, 600][rng.random_range(0..4)];
+        let start = Instant::now();
+        while acknowledged_count.get() < final_count && start.elapsed() < MAX_STALL_DURATION {
+            sleep(Duration::from_millis(1)).await;
+        }
+        is_finished.set(true);
+        let block_count = acknowledged_count.get();
+        freeze_daemons(&cluster.nodes).await?;
+        let record = api.get(&path).await?;
+        let holders = find_block_holders(&nodes, devices[0].volume.tag, block_count).await?;
+        check_copy_counts(&holders);
+        let lagging_nodes = record["lag"]["nodes"].as_array().cloned().unwrap_or_default();
+        for name in list_replica_nodes(&record, &["in-sync"]) {
+            if let Some(block_index) = holders.iter().position(|names| !names.contains(name))
+                && !lagging_nodes.contains(&json!(name))
+            {
+                let message = format!("{name} lacks block {block_index} of {block_count}: {record}");
+                report::add_violation("early-acknowledgement", message);
+            }
+        }
+        let missed_count = holders.iter().filter(|names| !names.contains(&*follower.name)).count();
+        report::log(format!("{} lacks {missed_count} blocks, and {lagging_nodes:?} lag", follower.name));
+        let is_lagging = missed_count > 0 && lagging_nodes.contains(&json!(follower.name));
+        report::add_count("lagging_replicas", u64::from(is_lagging));
+        report::raise_maximum("lagging_block_count", missed_count as u64);
+        let is_recovered = Cell::new(false);
+        let crash = async {
+            let result = crash_replicas(fixture, replicas, rng).await;
+            is_recovered.set(true);
+            result
+        };
+        tokio::join!(crash, read_last_blocks(&devices[1], block_count, &is_recovered)).0?;
+        anyhow::Ok(is_lagging)
+    };
+    let (result, writer) = tokio::join!(inject_faults, timeout(2 * RECOVERY_TIMEOUT, write_blocks));
+    let is_lagging = result?;
+    writer.context("the volume did not resume")?;
+    load.start_workers(&devices);
+    fixture.check_recovery().await?;
+    load.delete_volume(api, &devices).await?;
+    Ok(is_lagging)
+}
+
+/// Reads the newest of `block_count` blocks, which only the lagging replica lacks, as soon as any node serves them.
+async fn read_last_blocks(device: &Device, block_count: usize, is_finished: &Cell<bool>) {
+    let range = block_count.saturating_sub(16)..block_count.max(1);
+    while !is_finished.get() && timeout(RECOVERY_TIMEOUT, device.read_blocks(range.clone())).await.is_ok() {
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Kills the target, which is the first of the frozen `replicas`, and some of the others and of the controllers. One
+/// killed node may lose its disk. The last replica, which lags, runs again first, and the others up to 4 s later.
+async fn crash_replicas(fixture: &Fixture, replicas: &[&Daemon], rng: &mut StdRng) -> Result<()> {
+    let cluster = &fixture.cluster;
+    let (&follower, other_replicas) = replicas.split_last().context("the volume has no replica")?;
+    let mut late_nodes = other_replicas[..rng.random_range(1..=other_replicas.len())].to_vec();
+    // A kill discards the missed writes that wait in the follower's socket.
+    let mut early_daemons = Vec::from_iter(rng.random_bool(0.8).then_some(follower));
+    early_daemons
+        .extend(rng.random_bool(0.5).then_some(&cluster.controllers[fixture.api.get_leader_index()]));
+    let killed_daemons = [&early_daemons[..], &late_nodes].concat();
+    report::log(format!("{} lags, and {:?} crash", follower.name, list_names(&killed_daemons)));
+    kill_daemons(killed_daemons.iter().copied()).await?;
+    if fixture.can_cut_power {
+        for disk in killed_daemons.iter().flat_map(|daemon| daemon.list_disks()) {
+            disk.shut_down().await?;
+            disk.remount().await?;
+        }
+        report::add_count("disks_without_power", killed_daemons.len() as u64);
+    }
+    late_nodes.shuffle(rng);
+    if rng.random_bool(0.3) {
+        late_nodes[0].disk.erase_data().await?;
+    }
+    thaw_daemons(&cluster.nodes)?;
+    early_daemons.iter().try_for_each(|daemon| daemon.start())?;
+    let restarts = late_nodes.iter().map(|node| {
+        let downtime = draw_duration(rng, 500..4000);
+        async move {
+            sleep(downtime).await;
+            node.start()
+        }
+    });
+    try_join_all(restarts).await?;
+    ensure!(!report::has_violations(), "the run ended at its first violation");
+    Ok(())
+}
