@@ -375,3 +375,18 @@ A reviewer who wrote none of these changes compared the tests, the simulator's m
 | f4972adb | Three checks inside the benchmark | They fail the run at its end | As strict: the exit code still shows them |
 | ef791445 | The Ansible example | It patches in the inventory's order | A fix of the example. No check changed |
 | 51735f3f | The history checker | It does not store a settled value again | As strict: only the initial version starts at tick 0 |
+
+## Second review for 0.5.0
+
+A model that wrote none of these changes read them at ad0eba0d.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| ad0eba0d | `.ci/run` | `integrations` waits for `tests` | **A fault test's load was lowered after it had failed.** The assertions are the same, and so is the load of 0.4.0's CI. But the failure was a real fault of the health gate, which the lower load hides. Only a test of the gate under a shortage of CPU justifies the change |
+| 622b0776 | The audit's `--demotion`, `--snapshots` and `serving-restore` | New options and a procedure. The final read of a volume above 8,192 blocks uses larger requests | As strict: it reads every block, and the options change no seed's faults. **The new options could pass without effect:** nothing required an early write, or checked P1 while a replica lags. A run now fails without one, and `lagging-replica` checks P1. The search of files for a snapshot's blocks can also match freed blocks |
+| 2f50dc60 | The audit's `change_volume` | It lists the members before their nodes stop | As strict: a case with an absent former member now requires the pending growth too. The others are unchanged |
+| b3b62307, e5382388 | The simulator's `find_silence` and `reserve_bandwidth` | They model the queues of interfaces | No check changed. Without a queue, both return the former values, except that a connection whose other end is gone reports no silence in that direction |
+| | `engine/tests/store/space.rs` | Three functions are public, and a comment names another page | As strict |
+
+`store_that_is_deleted_during_a_rollout_*` hung on two cores, and the test was wrong. It waited for the first runner's exit before `rollout resume`. A runner exits only if it polls the empty store, and otherwise waits in the paused rollout, as docs/rollouts.md says.
+The test now waits until the first wave is done, requires that the rollout is still paused and has started no other node, and resumes it. A second test freezes the runner during the outage, and requires that runner to complete the rollout.

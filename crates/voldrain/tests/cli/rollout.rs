@@ -132,9 +132,23 @@ async fn create_upgraded_cluster(binary: &std::ffi::OsStr) -> (Workspace, Verifi
     (workspace, load)
 }
 
-/// `VOLDRAIN_PREVIOUS_BINARY` in the environment starts from a cluster that an earlier release has written.
 #[tokio::test]
 async fn store_that_is_deleted_during_a_rollout_is_rebuilt_and_no_node_restarts_twice() {
+    let (workspace, load) = rebuild_store_during_rollout(false).await;
+    workspace.run_ok("rollout run --label next --wave-size 2 --exec 'sh restart.sh {node}'").await;
+    assert_eq!(list_started_nodes(&workspace).len(), 12);
+    workspace.finish_load(load).await;
+}
+
+#[tokio::test]
+async fn runner_that_misses_the_loss_of_the_store_continues_after_resume() {
+    let (workspace, load) = rebuild_store_during_rollout(true).await;
+    workspace.finish_load(load).await;
+}
+
+/// A runner exits if it polls the empty store, and otherwise waits for `resume`. `is_runner_frozen` forces the latter.
+/// `VOLDRAIN_PREVIOUS_BINARY` in the environment starts from a cluster that an earlier release has written.
+async fn rebuild_store_during_rollout(is_runner_frozen: bool) -> (Workspace, VerifiedLoad) {
     let (workspace, load) = if let Some(binary) = std::env::var_os("VOLDRAIN_PREVIOUS_BINARY") {
         create_upgraded_cluster(&binary).await
     } else {
@@ -143,7 +157,11 @@ async fn store_that_is_deleted_during_a_rollout_is_rebuilt_and_no_node_restarts_
         (workspace, load)
     };
     let volume_uuids = select_field(&workspace.get_json("get volumes").await, "uuid");
-    let first_runner = spawn_held_rollout(&workspace, 2, "").await;
+    let first_runner =
+        spawn_held_rollout(&workspace, 2, if is_runner_frozen { "--claim-timeout 10m" } else { "" }).await;
+    if is_runner_frozen {
+        send_signal(&first_runner, Signal::STOP);
+    }
     workspace.run_ok("cluster kill --dir cluster controller-0").await;
     let store_directory = workspace.open_cluster().get_daemon("controller-0").unwrap().get_data_directory();
     std::fs::remove_dir_all(store_directory).unwrap();
@@ -170,15 +188,23 @@ async fn store_that_is_deleted_during_a_rollout_is_rebuilt_and_no_node_restarts_
         get_wave_field("state").await == json!(["retired", "retired"])
     })
     .await;
+    send_signal(&first_runner, Signal::CONT);
     remove_file(&workspace, "hold");
-    wait_for_outcome(first_runner).await;
+    wait_until("the first wave is done", async || {
+        count_nodes_in_phase(&get_rollout(&workspace).await, "done") == 2
+    })
+    .await;
+    assert_eq!(get_rollout(&workspace).await["state"], "paused");
+    assert_eq!(list_started_nodes(&workspace).join(" "), wave);
 
     workspace.run_ok("rollout resume --label patch").await;
+    let outcome = wait_for_outcome(first_runner).await;
+    if is_runner_frozen {
+        assert_eq!(outcome.expect_exit_code(0).parse_json()["state"], "completed");
+    }
     wait_for_outcome(spawn_rollout(&workspace, "--wave-size 2")).await.expect_exit_code(0);
     assert_eq!(list_started_nodes(&workspace), ["node-0", "node-1", "node-2", "node-3", "node-4", "node-5"]);
-    workspace.run_ok("rollout run --label next --wave-size 2 --exec 'sh restart.sh {node}'").await;
-    assert_eq!(list_started_nodes(&workspace).len(), 12);
-    workspace.finish_load(load).await;
+    (workspace, load)
 }
 
 #[tokio::test]
