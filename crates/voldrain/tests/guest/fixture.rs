@@ -145,6 +145,14 @@ impl Fixture {
         wait_until("every volume is healthy", || self.list_volumes().iter().all(is_healthy));
     }
 
+    /// Returns how many writes the targets of `node` have acknowledged without a demoted replica.
+    pub fn count_early_writes(&self, node: &str) -> u64 {
+        let address = self.cluster.get_daemon(node).unwrap().get_http_address();
+        let metrics = self.run(&format!("curl --silent --fail --noproxy '*' http://{address}/metrics"));
+        let value = metrics.lines().find_map(|line| line.strip_prefix("voldrain_node_early_writes_total "));
+        value.expect("the node exports its early writes").parse().unwrap()
+    }
+
     /// Returns the lines of the agent's log about aborted connections.
     pub fn list_aborts(&mut self) -> Vec<String> {
         self.guest.run("grep abort /tmp/agent.log || [ $? = 1 ]").lines().map(Into::into).collect()

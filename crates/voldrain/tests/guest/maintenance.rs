@@ -1,8 +1,10 @@
 //! Applications keep running while nodes restart, fail and lose their replicas.
 
+use std::time::Duration;
+
 use serde_json::json;
 
-use crate::fixture::{CONNECT_OPTIONS, Fixture, describe_volume, wait_until};
+use crate::fixture::{CONNECT_OPTIONS, Fixture, describe_volume, get_standby_node, wait_until};
 use crate::guest::Kernel;
 
 crate::test_on_both_kernels!(
@@ -12,9 +14,8 @@ crate::test_on_both_kernels!(
     io_waits_through_a_restart_of_the_only_node,
 );
 
-fn fio_and_postgres_survive_a_rollout_and_a_killed_target(kernel: Kernel) {
-    let volumes = [describe_volume("raw", "16MiB"), describe_volume("database", "512MiB")];
-    let mut fixture = Fixture::start(kernel, 4, &volumes);
+/// Returns the device of the database.
+fn start_fio_and_postgres(fixture: &mut Fixture) -> String {
     fixture.start_agent("");
     let (raw, database) = (fixture.find_device("raw"), fixture.find_device("database"));
     fixture.guest.run(&format!(
@@ -23,7 +24,13 @@ fn fio_and_postgres_survive_a_rollout_and_a_killed_target(kernel: Kernel) {
          start_loop pgbench run_transactions
          wait_for_loops"
     ));
+    database
+}
 
+fn fio_and_postgres_survive_a_rollout_and_a_killed_target(kernel: Kernel) {
+    let volumes = [describe_volume("raw", "16MiB"), describe_volume("database", "512MiB")];
+    let mut fixture = Fixture::start(kernel, 4, &volumes);
+    let database = start_fio_and_postgres(&mut fixture);
     fixture.run(
         "voldrain rollout run --label patch --wave-size 1 \
          --exec 'voldrain cluster stop --dir $DIR {node} && voldrain cluster start --dir $DIR {node}'",
@@ -37,6 +44,53 @@ fn fio_and_postgres_survive_a_rollout_and_a_killed_target(kernel: Kernel) {
     }
 
     println!("{}", fixture.guest.run(&format!("stop_loops; check_database {database}")));
+    fixture.assert_consistent();
+}
+
+#[test]
+#[ignore = "boots a QEMU guest"]
+fn fio_and_postgres_survive_stalls_and_a_killed_target_beside_a_lagging_replica() {
+    let mut volumes = [describe_volume("raw", "16MiB"), describe_volume("database", "512MiB")];
+    volumes.iter_mut().for_each(|volume| volume["demotion"] = json!(true));
+    let mut fixture = Fixture::start(Kernel::Linux6_12, 3, &volumes);
+    let database = start_fio_and_postgres(&mut fixture);
+
+    let Fixture { guest, cluster, .. } = &mut fixture;
+    std::thread::scope(|scope| {
+        let loops = scope.spawn(|| guest.run("wait_for_new_iteration"));
+        for index in (0..).take_while(|_| !loops.is_finished()) {
+            let node = [format!("node-{}", index % 3)];
+            cluster.freeze(&node).unwrap();
+            std::thread::sleep(Duration::from_millis([20, 100, 300, 600][index % 4]));
+            cluster.thaw(&node).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    });
+
+    // The kill of the lagging replica discards the acknowledged writes that wait in its socket.
+    let mut killed_nodes = String::new();
+    wait_until("a replica of the database has missed an acknowledged write", || {
+        fixture.wait_until_healthy();
+        let volume = fixture.get_volume("database");
+        let follower = [get_standby_node(&volume)];
+        fixture.cluster.freeze(&follower).unwrap();
+        let initial_count = fixture.count_early_writes(&volume.target_node);
+        std::thread::sleep(Duration::from_millis(300));
+        let has_missed_write = fixture.count_early_writes(&volume.target_node) > initial_count
+            && fixture.get_volume("database").lag.is_some_and(|lag| lag.nodes == follower);
+        if !has_missed_write {
+            fixture.cluster.thaw(&follower).unwrap();
+        }
+        killed_nodes = format!("{} {}", volume.target_node, follower[0]);
+        has_missed_write
+    });
+    fixture.run(&format!(
+        "voldrain cluster kill --dir $DIR {killed_nodes}; voldrain cluster start --dir $DIR {killed_nodes}"
+    ));
+    println!(
+        "{}",
+        fixture.guest.run(&format!("wait_for_new_iteration; stop_loops; check_database {database}"))
+    );
     fixture.assert_consistent();
 }
 
