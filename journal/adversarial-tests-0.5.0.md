@@ -9,3 +9,6 @@ The runs used builds of the `dev` profile, on four cores of an overloaded machin
 | The leader's renewal through etcd's log (ce79f5d6) | `deposed-leader`, on etcd 3.4.23 | Six deposed leaders gave no answer. The run did not show that it detects the former renewal, whose bug needs a rare timing inside etcd |
 | Evidence after the exit code 255 (0ff06444) | Eight rollouts whose command exits with 255: the same and a newer voldrain release, a node of 0.4.0 that reports no kernel, another kernel with and without `--daemon-only`, a failing check, and a new kernel that falls back to the old one | Each ended as docs/rollouts.md says. The command was a script, not ssh |
 | Shards that move between threads (a19be115) | Bursts of overload on nodes with four shards | **No shard moved:** on shared cores no thread gets 75% of a core. So the audit's usual runs do not cover this |
+| The same | A build whose balancer assigns four shards to random threads every 20 ms, with demotion and snapshots, on ext4 with io_uring | Over 107,000 assignments, 46 faults and 3.6 million requests, without a violation |
+| Demotion with a Linux host | fio and PostgreSQL on Linux 6.12 while each node stalls in turn, then a kill of the target and of the lagging replica | No error, and every committed transaction was found. It is now a guest test |
+| Owners and quotas | With TLS: an upgrade from 0.4.0, restores and rebuilds just after a change, a rollback in place, 20 concurrent creations and concurrent growths against a quota, and `NAME=UUID` | No bypass |
