@@ -10,6 +10,9 @@ pub struct Snapshot {
     pub name: String,
     pub volume: String,
     pub uuid: Uuid,
+    /// The volume's schedule has taken it, and deletes it.
+    #[serde(default)]
+    pub scheduled: bool,
     /// Orders the snapshots of one volume.
     pub sequence: u64,
     pub created_at_ms: u64,

@@ -51,8 +51,9 @@ pub struct OlderView<'a> {
     /// Of two copies of one write, that of the first layer is the later one.
     layers: Vec<Layer<'a>>,
     snapshots: Vec<SequenceNumber>,
-    /// Set for `ScanMode::Snapshot`.
+    /// See `ScanMode::get_snapshot`.
     scanned_snapshot: Option<SequenceNumber>,
+    is_revert: bool,
     /// Versions up to this stamp are omitted.
     after: SequenceNumber,
     end: u64,
@@ -72,12 +73,14 @@ impl<'a> OlderView<'a> {
         blocks: Range<u64>,
         mode: ScanMode,
     ) -> Option<Self> {
-        let (scanned_snapshot, after) = match mode {
+        let after = match mode {
             ScanMode::Contents => return None,
-            ScanMode::Snapshot { sequence, after } => (Some(sequence), after),
-            ScanMode::Changes { after, .. } => (None, after),
-            _ => (None, SequenceNumber(0)),
+            ScanMode::Snapshot { after, .. }
+            | ScanMode::SnapshotRanges { after, .. }
+            | ScanMode::Changes { after, .. } => after,
+            ScanMode::Checksums | ScanMode::Hashes | ScanMode::Revert { .. } => SequenceNumber(0),
         };
+        let scanned_snapshot = mode.get_snapshot();
         let replica = context.replicas.get_replica(id)?;
         let state = admission.get_queued_state(id).unwrap_or(&replica.state);
         let snapshots = Vec::from_iter(state.list_retained_snapshots());
@@ -122,6 +125,7 @@ impl<'a> OlderView<'a> {
             layers,
             snapshots,
             scanned_snapshot,
+            is_revert: matches!(mode, ScanMode::Revert { .. }),
             after,
             end: blocks.end,
             lost_blocks,
@@ -147,7 +151,9 @@ impl<'a> OlderView<'a> {
         let latest_stamp = if latest.is_lost() { MAX_STAMP } else { latest.stamp };
         let oldest_snapshot = self.scanned_snapshot.or(self.snapshots.first().copied());
         if latest_stamp <= self.after || oldest_snapshot.is_none_or(|oldest| latest_stamp <= oldest) {
-            return latest.into();
+            let mut versions = Versions::from(latest);
+            versions.piece.take_if(|_| self.is_revert);
+            return versions;
         }
         let (block, mut missing_keys) = (latest.blocks.start, Vec::new());
         self.advance_layers(block, &mut missing_keys);
@@ -170,7 +176,11 @@ impl<'a> OlderView<'a> {
         let (piece, older_pieces) = match self.scanned_snapshot {
             None => (Some(latest), pieces),
             Some(_) if is_lost || latest.is_lost() => (Some(Piece::new_lost(block..end)), Vec::new()),
-            Some(sequence) => (pieces.into_iter().find(|piece| piece.stamp <= sequence), Vec::new()),
+            Some(sequence) => {
+                let zeros = Piece { blocks: block..end, stamp: SequenceNumber(0), source: Source::Zeros };
+                let piece = pieces.into_iter().find(|piece| piece.stamp <= sequence);
+                (piece.or(self.is_revert.then_some(zeros)), Vec::new())
+            }
         };
         Versions { end, piece, older_pieces, missing_keys }
     }

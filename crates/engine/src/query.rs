@@ -153,10 +153,15 @@ fn select_for_scan(
 ) -> Result<Selection, MissingPages> {
     let (after, through) = match mode {
         ScanMode::Changes { after, through } => (Some(after), through),
-        ScanMode::Snapshot { sequence, after } => (Some(after), sequence),
+        ScanMode::Snapshot { sequence, after } | ScanMode::SnapshotRanges { sequence, after } => {
+            (Some(after), sequence)
+        }
+        ScanMode::Revert { sequence } => (None, sequence),
         ScanMode::Contents => (None, SequenceNumber(u64::MAX)),
         ScanMode::Checksums | ScanMode::Hashes => (Some(SequenceNumber(0)), SequenceNumber(u64::MAX)),
     };
+    let skipped_through = if let ScanMode::Revert { sequence } = mode { Some(sequence) } else { after };
+    let max_bytes = if matches!(mode, ScanMode::SnapshotRanges { .. }) { usize::MAX } else { max_bytes };
     if older_view.as_ref().is_some_and(OlderView::lacks_snapshot) {
         let pieces = vec![Piece::new_lost(view.blocks.clone())];
         return Ok(Selection { pieces, next_block: view.blocks.end, ..Selection::default() });
@@ -178,7 +183,7 @@ fn select_for_scan(
         }
         let is_last_page = remaining_block_count == 0
             || (!can_load_more && missing.keys.is_empty() && block > view.blocks.start);
-        let (lookup, mut end) = view.find_blocks(block, after);
+        let (lookup, mut end) = view.find_blocks(block, skipped_through);
         match lookup {
             Lookup::Found(stamp, source) => {
                 let latest = Piece { blocks: block..end, stamp, source };
@@ -217,7 +222,7 @@ fn select_for_scan(
             Lookup::Missing(key, leaf) => {
                 missing.keys.push(key);
                 // A scan for recent changes usually selects few blocks of a leaf.
-                let is_full_scan = after.is_none_or(|after| after.0 == 0);
+                let is_full_scan = skipped_through.is_none_or(|after| after.0 == 0);
                 let expected_count =
                     leaf.filter(|_| is_full_scan).map_or(1, |leaf| leaf.stored_block_count.into());
                 remaining_block_count = remaining_block_count.saturating_sub(expected_count);
@@ -402,7 +407,7 @@ impl Query {
 
     fn record_damage(&self, context: &mut Context, selection: &Selection) {
         let (pieces, older_pieces) = match self.kind {
-            QueryKind::Scan { mode: ScanMode::Snapshot { .. }, .. } => (&[][..], &selection.pieces[..]),
+            QueryKind::Scan { mode, .. } if mode.get_snapshot().is_some() => (&[][..], &selection.pieces[..]),
             _ => selection.split_pieces(),
         };
         self.record_lost_blocks(context, pieces);
@@ -439,6 +444,12 @@ impl Query {
                 Stage::ReadingData(_) | Stage::LoadingPages { .. } => self.fetched.clear(),
             }
             match self.select_blocks(context, admission) {
+                Ok(selection)
+                    if matches!(self.kind, QueryKind::Scan { mode: ScanMode::SnapshotRanges { .. }, .. }) =>
+                {
+                    self.record_damage(context, &selection);
+                    return Some(self.build_event(selection));
+                }
                 Ok(mut selection) => {
                     let addresses = self.find_unread_addresses(context, &mut selection.pieces);
                     self.read_data(&mut context.devices, id, addresses);
@@ -526,9 +537,14 @@ impl Query {
                 (_, ScanMode::Hashes) => ExtentContent::Checksums(
                     self.join_data(run).chunks(BLOCK_SIZE).map(compute_data_checksum).collect(),
                 ),
-                (_, ScanMode::Changes { .. } | ScanMode::Contents | ScanMode::Snapshot { .. }) => {
-                    ExtentContent::Data(self.join_data(run))
-                }
+                (_, ScanMode::SnapshotRanges { .. }) => ExtentContent::Omitted,
+                (
+                    _,
+                    ScanMode::Changes { .. }
+                    | ScanMode::Contents
+                    | ScanMode::Snapshot { .. }
+                    | ScanMode::Revert { .. },
+                ) => ExtentContent::Data(self.join_data(run)),
             };
             Extent {
                 blocks: run[0].blocks.start..run[run.len() - 1].blocks.end,
@@ -538,7 +554,7 @@ impl Query {
         };
         let extents = pieces.chunk_by(is_continuation).map(build_extent).collect();
         let mut older_versions = OlderVersions::default();
-        if !matches!(mode, ScanMode::Snapshot { .. }) {
+        if mode.get_snapshot().is_none() {
             older_versions.extents = older_pieces.chunk_by(is_continuation).map(build_extent).collect();
             older_versions.extents.sort_by_key(|extent| extent.blocks.start);
             older_versions.lost_blocks = selection.lost_snapshot_blocks.clone();

@@ -13,7 +13,7 @@ use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Sna
 
 use crate::changes::{Change, Content, get_checksum};
 use crate::format::checksum::{compute_data_checksum, has_data_checksum};
-use crate::format::messages::{self, Empty, Span};
+use crate::format::messages::{self, Empty, SNAPSHOT_KINDS, Span};
 use crate::format::pages::MAX_STAMP;
 use crate::format::{Address, GROUP_BLOCKS, get_length};
 
@@ -143,7 +143,7 @@ impl DataSource {
                 }
                 ExtentContent::Zeros => add_change(build_change(Content::Zeros)),
                 ExtentContent::Corrupt => add_change(build_change(Content::Corrupt)),
-                ExtentContent::Checksums(_) => {}
+                ExtentContent::Checksums(_) | ExtentContent::Omitted => {}
             }
         }
     }
@@ -261,7 +261,10 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
                     ExtentContent::Corrupt if block_count > GROUP_BLOCKS => Err(format!(
                         "a corrupt extent has {block_count} blocks, but the limit is {GROUP_BLOCKS}"
                     )),
-                    ExtentContent::Corrupt | ExtentContent::Zeros | ExtentContent::Checksums(_) => Ok(()),
+                    ExtentContent::Corrupt
+                    | ExtentContent::Zeros
+                    | ExtentContent::Checksums(_)
+                    | ExtentContent::Omitted => Ok(()),
                 }
             })
         }
@@ -446,12 +449,17 @@ fn encode_snapshot(snapshot: &Snapshot) -> messages::Snapshot {
         name: snapshot.name.clone(),
         created_at_ms: snapshot.created_at_ms,
         size_bytes: snapshot.size_bytes,
+        epoch: snapshot.epoch.0,
+        kind: SNAPSHOT_KINDS.iter().position(|kind| *kind == snapshot.kind).expect("every kind is listed")
+            as u32,
     }
 }
 
 fn decode_snapshot(snapshot: &messages::Snapshot) -> Snapshot {
     Snapshot {
         sequence: SequenceNumber(snapshot.sequence),
+        epoch: Epoch(snapshot.epoch),
+        kind: SNAPSHOT_KINDS.get(snapshot.kind as usize).copied().unwrap_or_default(),
         uuid: Uuid::from_u64_pair(snapshot.uuid_high_bits, snapshot.uuid_low_bits),
         name: snapshot.name.clone(),
         created_at_ms: snapshot.created_at_ms,
@@ -507,7 +515,7 @@ fn encode_extent(extent: &Extent) -> Option<messages::Extent> {
         ExtentContent::Data(_) => messages::ExtentBlocks::Data,
         ExtentContent::Zeros => messages::ExtentBlocks::Zeros,
         ExtentContent::Corrupt => messages::ExtentBlocks::Corrupt,
-        ExtentContent::Checksums(_) => return None,
+        ExtentContent::Checksums(_) | ExtentContent::Omitted => return None,
     };
     Some(messages::Extent { stamp: extent.stamp.0, blocks: Some(build_blocks((&extent.blocks).into())) })
 }

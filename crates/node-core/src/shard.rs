@@ -8,7 +8,7 @@ use voldrain_nvme::server::{self as nvme, ConnectionKey, NvmeServer};
 use voldrain_replication::{
     ConnectionId, FinishedRequest, LinkKey, Output, ReplicationConfig, Replicator, Reply, Request,
 };
-use voldrain_storage::ReplicaStore;
+use voldrain_storage::{ReplicaStore, SnapshotData, SnapshotReadError};
 use voldrain_types::control::NodeMessage;
 use voldrain_types::{HostError, HostId, HostRequest, HostResponse, NodeId, PathState, Timestamp, VolumeId};
 
@@ -110,6 +110,9 @@ pub trait ShardDriver {
     /// This and the next are called on the shard of the volume.
     fn observe_request(&mut self, _request: &HostRequest) {}
     fn observe_response(&mut self, request: &FinishedRequest, response: &HostResponse);
+
+    /// Receives the answer to `Replicator::read_snapshot`.
+    fn handle_snapshot_read(&mut self, _tag: u64, _result: Result<SnapshotData, SnapshotReadError>) {}
 
     fn apply_command(&mut self, command: ShardCommand) {
         let now = self.get_time();
@@ -263,6 +266,7 @@ fn handle_replicator_output(driver: &mut (impl ShardDriver + ?Sized), output: Ou
         Output::SnapshotsChanged { request_id, outcome } => {
             reporter.get_pending().command_results.push(NodeMessage::SnapshotsChanged { request_id, outcome })
         }
+        Output::SnapshotRead { tag, result } => driver.handle_snapshot_read(tag, result),
         Output::VerifyFinished { request_id, result } => {
             reporter.get_pending().command_results.push(NodeMessage::VerifyFinished { request_id, result })
         }

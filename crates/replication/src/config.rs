@@ -76,6 +76,8 @@ pub enum Safeguard {
     ReleasePropagation,
     /// A salvage keeps only the snapshots that its members cover.
     SnapshotCoverage,
+    /// A snapshot is read only from a replica that has all its versions.
+    SnapshotSource,
 }
 
 #[derive(Clone, Debug)]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use voldrain_storage::{ReplicaStore, ScanMode};
 use voldrain_types::{
-    Epoch, HostError, HostResponse, Member, NodeId, ReplicaId, SequenceNumber, Timestamp, VolumeId,
+    Epoch, HostError, HostResponse, Member, NodeId, Position, ReplicaId, SequenceNumber, Timestamp, VolumeId,
 };
 
 use crate::disk_monitor::DiskMonitors;
@@ -29,6 +29,7 @@ pub(crate) struct ServedScan {
     pub connection: ConnectionId,
     pub request_tag: u64,
     pub covered_through: SequenceNumber,
+    pub known_committed: Position,
 }
 
 /// A scan that this shard has requested.
@@ -146,13 +147,25 @@ impl<S: ?Sized> Context<S> {
         source: &Member,
         scan: ScanRequest,
     ) -> u64 {
+        self.request_scan_at(volume, source.node, Address { volume, replica: source.replica, epoch }, scan)
+    }
+
+    /// The same for a replica on `node` that may be of another volume than `volume`, which gets the reply.
+    pub fn request_scan_at(
+        &mut self,
+        volume: VolumeId,
+        node: NodeId,
+        address: Address,
+        scan: ScanRequest,
+    ) -> u64 {
         let tag = self.allocate_tag();
-        let request =
-            Request::Scan { address: Address { volume, replica: source.replica, epoch }, tag, scan };
-        let link =
-            (source.node != self.node).then(|| self.links.get_key(source.node, volume, LinkClass::Bulk));
+        let request = Request::Scan { address, tag, scan };
+        let is_local = node == self.node
+            && (address.volume == volume
+                || address.volume.get_shard_index(self.config.shard_count) == self.config.shard_index);
+        let link = (!is_local).then(|| self.links.get_key(node, address.volume, LinkClass::Bulk));
         self.requested_scans
-            .insert(tag, RequestedScan { volume, link, sent_at: self.now, source: Some(source.replica) });
+            .insert(tag, RequestedScan { volume, link, sent_at: self.now, source: Some(address.replica) });
         match link {
             None => self.local_requests.push_back(request),
             Some(key) if self.links.send_bulk(self.now, key, request, &mut self.outputs) => {}

@@ -23,6 +23,7 @@ mod output;
 mod replica;
 mod replicator;
 mod round_trips;
+mod snapshot_reader;
 mod snapshot_repair;
 mod target;
 mod verify;

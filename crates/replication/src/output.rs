@@ -84,6 +84,11 @@ pub enum Output {
         request_id: u64,
         outcome: voldrain_types::SnapshotOutcome,
     },
+    /// Answers `Replicator::read_snapshot`.
+    SnapshotRead {
+        tag: u64,
+        result: Result<voldrain_storage::SnapshotData, voldrain_storage::SnapshotReadError>,
+    },
     VerifyFinished {
         request_id: u64,
         result: Result<VerifyReport, String>,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use voldrain_storage::{ExtentContent, ScanMode, ScanResult};
+use voldrain_storage::{Extent, ExtentContent, ScanMode, ScanResult, SnapshotReadError};
 use voldrain_types::control::Assignment;
 use voldrain_types::{
     Epoch, HostError, HostRequest, LatencySummary, Member, NodeId, PathState, ReplicaCondition, ReplicaId,
@@ -16,6 +16,7 @@ use crate::conversion::Conversion;
 use crate::history_check::HistoryCheck;
 use crate::message::{Revocation, ScanReply};
 use crate::replica::Replica;
+use crate::snapshot_reader::SnapshotReader;
 use crate::snapshot_repair::SnapshotRepair;
 use crate::target::{Target, TargetEnv};
 use crate::verify::{Verification, get_block_count};
@@ -27,6 +28,8 @@ pub(crate) struct Volume {
     pub catch_up: CatchUp,
     pub conversion: Conversion,
     pub snapshot_repair: SnapshotRepair,
+    /// The reads of `Replicator::read_snapshot`.
+    pub snapshot_reader: SnapshotReader,
     /// The blocks that the store has lost, from this one on, are not queued for repair yet.
     pub next_lost_block: Option<u64>,
     /// For a replica whose disk arrives later. It exceeds the epoch of an unconfirmed record.
@@ -64,6 +67,7 @@ impl Volume {
             catch_up: CatchUp::default(),
             conversion: Conversion::default(),
             snapshot_repair: SnapshotRepair::default(),
+            snapshot_reader: SnapshotReader::default(),
             next_lost_block: Some(0),
             target: None,
             handoff_deadline: None,
@@ -247,6 +251,11 @@ impl Volume {
         self.replica.mark_failed();
         self.abort_verification(context);
         self.conversion.abort(context, &self.replica);
+        for tag in self.snapshot_reader.cancel_reads() {
+            context
+                .outputs
+                .push_back(Output::SnapshotRead { tag, result: Err(SnapshotReadError::Unavailable) });
+        }
         let volume = self.record.id;
         for (_, (_, resource, charge)) in context.reads.extract_if(|_, (reader, ..)| *reader == volume) {
             context.credits.release(resource, charge, None);
@@ -302,6 +311,12 @@ impl Volume {
 
     /// Handles the reply to a scan that is no copy.
     pub fn handle_scan_reply(&mut self, context: &mut Context, tag: u64, reply: Option<ScanReply>) {
+        if self.snapshot_reader.has_scan(tag) {
+            let finished = self.snapshot_reader.handle_reply(context, self.record.id, tag, reply);
+            return context
+                .outputs
+                .extend(finished.map(|(tag, result)| Output::SnapshotRead { tag, result }));
+        }
         let Some(reply) = self.conversion.handle_reply(context, (&self.record, &self.replica), tag, reply)
         else {
             return;
@@ -340,9 +355,12 @@ impl Volume {
     /// checksums. Removes the corrupt blocks beyond the end of the volume from `result`.
     pub fn handle_corrupt_blocks(&mut self, now: Timestamp, scan: &ServedScan, result: &mut ScanResult) {
         let is_suppressed = is_repair_scan(scan.mode) && now < self.catch_up.repairs.suppressed_until;
-        for extent in
-            result.extents.iter().filter(|extent| !is_suppressed && extent.content == ExtentContent::Corrupt)
-        {
+        // `SnapshotRepair` copies the versions that a snapshot has lost.
+        let needs_repair = |extent: &&Extent| {
+            extent.content == ExtentContent::Corrupt
+                && (extent.stamp.0 > 0 || scan.mode.get_snapshot().is_none())
+        };
+        for extent in result.extents.iter().filter(needs_repair).filter(|_| !is_suppressed) {
             tracing::warn!(volume = %self.record.name, blocks = ?extent.blocks, "blocks failed their checksum");
             self.catch_up.repairs.request_repair(extent.blocks.clone());
             self.replica.has_status_change = true;

@@ -24,6 +24,8 @@ mod misplaced_blocks;
 mod salvage;
 #[path = "replicators/slow_disks.rs"]
 mod slow_disks;
+#[path = "replicators/snapshot_reads.rs"]
+mod snapshot_reads;
 #[path = "replicators/waits.rs"]
 mod waits;
 #[path = "../../engine/tests/store/weak_checksums.rs"]
@@ -68,6 +70,7 @@ struct Cluster {
     slow_link: Option<SlowLink>,
     responses: Vec<HostResponse>,
     verify_reports: Vec<(u64, VerifyReport)>,
+    snapshot_reads: Vec<Result<voldrain_storage::SnapshotData, voldrain_storage::SnapshotReadError>>,
     /// The requests that have been sent to other nodes.
     request_count: usize,
     /// How often a target has reported a member failed.
@@ -204,6 +207,7 @@ impl Cluster {
             slow_link: None,
             responses: Vec::new(),
             verify_reports: Vec::new(),
+            snapshot_reads: Vec::new(),
             request_count: 0,
             failure_count: 0,
             replica_statuses: Vec::new(),
@@ -320,6 +324,7 @@ impl Cluster {
                         .count();
                     self.target_statuses.push(status);
                 }
+                Output::SnapshotRead { result, .. } => self.snapshot_reads.push(result),
                 Output::VerifyFinished { request_id, result } => {
                     self.verify_reports.push((request_id, result.unwrap()))
                 }

@@ -60,7 +60,7 @@ fn read_contents(store: &mut Store, record: &VolumeRecord, replica: ReplicaId) -
             let data = match &extent.content {
                 ExtentContent::Data(data) => Some(data.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)),
                 ExtentContent::Zeros => None,
-                ExtentContent::Corrupt | ExtentContent::Checksums(_) => continue,
+                ExtentContent::Corrupt | ExtentContent::Checksums(_) | ExtentContent::Omitted => continue,
             };
             contents.blocks.insert(block, (extent.stamp, data));
         }

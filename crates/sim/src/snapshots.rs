@@ -100,7 +100,7 @@ fn read_snapshot(
                     _ = blocks.insert(block, Some(data.slice(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE)))
                 }
                 ExtentContent::Corrupt => _ = blocks.remove(&block),
-                ExtentContent::Zeros | ExtentContent::Checksums(_) => {}
+                ExtentContent::Zeros | ExtentContent::Checksums(_) | ExtentContent::Omitted => {}
             }
         }
     }

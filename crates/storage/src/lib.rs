@@ -5,6 +5,7 @@
 mod latency_controller;
 mod lineage;
 mod log_damage;
+mod snapshot_read;
 mod snapshots;
 mod state;
 mod store;
@@ -13,6 +14,7 @@ mod store_set;
 pub use latency_controller::*;
 pub use lineage::Lineage;
 pub use log_damage::LogDamage;
+pub use snapshot_read::*;
 pub use snapshots::*;
 pub use state::*;
 pub use store::*;

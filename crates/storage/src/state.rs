@@ -97,6 +97,8 @@ pub enum ExtentContent {
     Checksums(Vec<u32>),
     /// The data or the metadata failed its checksum. The stamp is 0 if it is unreadable too.
     Corrupt,
+    /// The blocks have data, which `ScanMode::SnapshotRanges` does not read.
+    Omitted,
 }
 
 /// Consecutive blocks with the same stamp.
@@ -115,7 +117,7 @@ impl Extent {
         match &mut self.content {
             ExtentContent::Data(data) => data.truncate(block_count * BLOCK_SIZE),
             ExtentContent::Checksums(checksums) => checksums.truncate(block_count),
-            ExtentContent::Zeros | ExtentContent::Corrupt => {}
+            ExtentContent::Zeros | ExtentContent::Corrupt | ExtentContent::Omitted => {}
         }
     }
 
@@ -258,6 +260,15 @@ impl ReplicaState {
     pub fn list_retained_snapshots(&self) -> impl Iterator<Item = SequenceNumber> {
         let sequences = self.snapshots.iter().map(|snapshot| snapshot.sequence);
         sequences.filter(|sequence| !self.released_snapshots.contains(sequence))
+    }
+
+    /// Returns the number up to which the replica has every version after its `delta_start` that a retained snapshot needs.
+    pub fn get_snapshot_coverage(&self) -> SequenceNumber {
+        // The source of a copy may have applied a deletion that this log lacks.
+        if !self.source_positions.is_empty() || self.needs_comparison() {
+            return SequenceNumber(0);
+        }
+        self.gaps.iter().map(|gap| gap.after).min().unwrap_or(self.committed.sequence)
     }
 
     /// Returns the snapshots once the tail is committed.

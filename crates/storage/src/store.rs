@@ -27,6 +27,23 @@ pub enum ScanMode {
     /// `Data` and `Zeros` for the blocks whose stamps in the snapshot `sequence` are above `after`. Blocks are `Corrupt`
     /// with stamp 0 if their version may be lost, or if the replica does not retain that snapshot.
     Snapshot { sequence: SequenceNumber, after: SequenceNumber },
+    /// The same with `Omitted` instead of `Data`. It reads only the maps, so it ignores the limit on bytes.
+    SnapshotRanges { sequence: SequenceNumber, after: SequenceNumber },
+    /// Like `Snapshot`, for the blocks whose latest stamps are above `sequence`. Those that the snapshot lacks are `Zeros`
+    /// with stamp 0.
+    Revert { sequence: SequenceNumber },
+}
+
+impl ScanMode {
+    /// Returns the snapshot whose versions the mode selects.
+    pub fn get_snapshot(self) -> Option<SequenceNumber> {
+        match self {
+            Self::Snapshot { sequence, .. }
+            | Self::SnapshotRanges { sequence, .. }
+            | Self::Revert { sequence } => Some(sequence),
+            Self::Changes { .. } | Self::Contents | Self::Checksums | Self::Hashes => None,
+        }
+    }
 }
 
 /// The selected blocks of a prefix of the requested range, ascending. Blocks that fail a checksum
@@ -34,7 +51,7 @@ pub enum ScanMode {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanResult {
     pub extents: Vec<Extent>,
-    /// The other retained versions that the mode selects. `Contents` and `Snapshot` select none.
+    /// The other retained versions that the mode selects. `Contents` and the modes of a snapshot select none.
     pub older_versions: OlderVersions,
     /// The end of the prefix: above the requested start, and equal to the requested end when no
     /// selected block remains.

@@ -2,16 +2,40 @@
 
 use uuid::Uuid;
 
-use crate::SequenceNumber;
+use crate::{Epoch, Position, SequenceNumber};
 
 pub const MAX_SNAPSHOT_COUNT: usize = 64;
+
+/// Who has taken a snapshot, and so deletes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SnapshotKind {
+    /// A user. Nothing deletes it automatically.
+    #[default]
+    Manual,
+    /// The volume's schedule.
+    Scheduled,
+    /// A backup, for its own duration.
+    Temporary,
+    /// The leader, for the duration of a clone of the volume.
+    CloneSource,
+}
+
+impl SnapshotKind {
+    /// Whether users see it.
+    pub fn is_listed(self) -> bool {
+        matches!(self, Self::Manual | Self::Scheduled)
+    }
+}
 
 /// A snapshot holds, of each block, the version with the highest stamp up to `sequence`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Snapshot {
     /// The number of the log entry that created it.
     pub sequence: SequenceNumber,
+    /// The epoch of that entry.
+    pub epoch: Epoch,
     pub uuid: Uuid,
+    pub kind: SnapshotKind,
     /// Unique within the volume.
     pub name: String,
     /// By the controller's clock, in milliseconds since the Unix epoch.
@@ -20,10 +44,17 @@ pub struct Snapshot {
     pub size_bytes: u64,
 }
 
+impl Snapshot {
+    /// Returns the position of the entry that created it, which no other snapshot of the volume has in any history.
+    pub fn get_position(&self) -> Position {
+        Position { epoch: self.epoch, sequence: self.sequence }
+    }
+}
+
 /// What the leader asks of a volume's target. Repeating it changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SnapshotChange {
-    Create { uuid: Uuid, name: String, created_at_ms: u64 },
+    Create { uuid: Uuid, name: String, created_at_ms: u64, kind: SnapshotKind },
     Delete { name: String },
 }
 

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use prost::{Message, Oneof};
+use voldrain_types::SnapshotKind;
 
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Span {
@@ -92,7 +93,15 @@ pub struct Snapshot {
     pub created_at_ms: u64,
     #[prost(uint64, tag = "6")]
     pub size_bytes: u64,
+    #[prost(uint64, tag = "7")]
+    pub epoch: u64,
+    /// An index into `SNAPSHOT_KINDS`.
+    #[prost(uint32, tag = "8")]
+    pub kind: u32,
 }
+
+pub const SNAPSHOT_KINDS: [SnapshotKind; 4] =
+    [SnapshotKind::Manual, SnapshotKind::Scheduled, SnapshotKind::Temporary, SnapshotKind::CloneSource];
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Append {

@@ -54,7 +54,7 @@ fn get_version(extent: &Extent, block: u64) -> Version {
         ExtentContent::Data(data) => get_value(data, block - extent.blocks.start),
         ExtentContent::Zeros => Value::Pattern(0),
         ExtentContent::Corrupt => Value::Corrupt,
-        ExtentContent::Checksums(_) => panic!("block {block} has only a checksum"),
+        ExtentContent::Checksums(_) | ExtentContent::Omitted => panic!("block {block} has no data"),
     };
     (extent.stamp.0, value)
 }
@@ -103,6 +103,22 @@ impl ModelReplica {
                 scan_all_blocks(store, replica, ScanMode::Snapshot { sequence, after: SequenceNumber(0) });
             for block in list_tracked_blocks() {
                 assert_eq!(find_version(&extents, block), model.find_snapshot_version(block, sequence, 0));
+            }
+            let ranges = scan_all_blocks(
+                store,
+                replica,
+                ScanMode::SnapshotRanges { sequence, after: SequenceNumber(0) },
+            );
+            let reverted = scan_all_blocks(store, replica, ScanMode::Revert { sequence });
+            for block in list_tracked_blocks() {
+                let describe_block = |extents: &[Extent]| {
+                    let extent = extents.iter().find(|extent| extent.blocks.contains(&block))?;
+                    Some((extent.stamp, extent.content == ExtentContent::Zeros))
+                };
+                assert_eq!(describe_block(&ranges), describe_block(&extents));
+                let version = find_version(&extents, block).unwrap_or((0, Value::Pattern(0)));
+                let expected = (model.blocks[&block].0 > sequence.0).then_some(version);
+                assert_eq!(find_version(&reverted, block), expected);
             }
         }
         Some(model)

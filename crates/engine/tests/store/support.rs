@@ -7,7 +7,9 @@ use bytes::Bytes;
 use voldrain_disk_io::{Buffer, MemoryDisk, OpenMode};
 use voldrain_engine::{Disk, FileLocation, Store, StoreConfig, StoreError};
 use voldrain_storage::*;
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Snapshot, Timestamp, VolumeId};
+use voldrain_types::{
+    BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Snapshot, SnapshotKind, Timestamp, VolumeId,
+};
 
 pub const REPLICA: ReplicaId = ReplicaId(1);
 pub const OTHER_REPLICA: ReplicaId = ReplicaId(2);
@@ -185,7 +187,15 @@ pub fn scan_older_versions(store: &mut Store, replica: ReplicaId, mode: ScanMode
 
 pub fn build_snapshot(sequence: SequenceNumber) -> Snapshot {
     let (uuid, name) = (uuid::Uuid::from_u64_pair(1, sequence.0), format!("snapshot-{sequence}"));
-    Snapshot { sequence, uuid, name, created_at_ms: 1000 + sequence.0, size_bytes: 1 << 30 }
+    Snapshot {
+        sequence,
+        uuid,
+        name,
+        created_at_ms: 1000 + sequence.0,
+        size_bytes: 1 << 30,
+        epoch: Epoch(1),
+        kind: SnapshotKind::Scheduled,
+    }
 }
 
 pub fn select_changes_after(sequence: u64) -> ScanMode {

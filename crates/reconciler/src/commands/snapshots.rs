@@ -10,7 +10,8 @@ use rand::Rng;
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::control::ControllerMessage;
 use voldrain_types::{
-    Epoch, Feature, MAX_SNAPSHOT_COUNT, NodeId, SnapshotChange, SnapshotOutcome, Timestamp, VolumeId,
+    Epoch, Feature, MAX_SNAPSHOT_COUNT, NodeId, SnapshotChange, SnapshotKind, SnapshotOutcome, Timestamp,
+    VolumeId,
 };
 
 use super::Reply;
@@ -95,8 +96,12 @@ impl SnapshotCommands {
         check_strong_checksums(&cluster.volumes[&volume])?;
         self.enable_snapshots(cluster).map_err(|message| ApiError::new(ErrorKind::Conflict, message))?;
         let uuid = uuid::Builder::from_random_bytes(cluster.rng.random()).into_uuid();
-        let change =
-            SnapshotChange::Create { uuid, name: request.name, created_at_ms: cluster.get_unix_time_ms() };
+        let change = SnapshotChange::Create {
+            uuid,
+            name: request.name,
+            created_at_ms: cluster.get_unix_time_ms(),
+            kind: SnapshotKind::Manual,
+        };
         self.add_change(cluster, id, actor, volume, change);
         Ok(())
     }
@@ -150,7 +155,7 @@ impl SnapshotCommands {
         self.pending.insert(id, pending);
     }
 
-    /// Refuses the deletion of a volume that has a snapshot, or may have one.
+    /// Refuses the deletion of a volume that has a manual snapshot, or may have one.
     pub fn check_no_snapshots(&self, cluster: &ClusterState, name: &str) -> Result<(), ApiError> {
         let Ok(id) = find_volume(cluster, name) else { return Ok(()) };
         let remedy = "or force the deletion";
@@ -158,7 +163,8 @@ impl SnapshotCommands {
             ApiError::new(ErrorKind::Unsafe, format!("{error}; try again later, {remedy}"))
         })?;
         let pending = self.pending.values().filter(|pending| pending.volume == id);
-        let mut names = (snapshots.iter().map(|status| status.snapshot.name.as_str())).chain(
+        let manual = snapshots.iter().filter(|status| status.snapshot.kind == SnapshotKind::Manual);
+        let mut names = manual.map(|status| status.snapshot.name.as_str()).chain(
             pending
                 .filter(|pending| matches!(pending.change, SnapshotChange::Create { .. }))
                 .map(|pending| get_name(&pending.change)),
@@ -232,7 +238,8 @@ impl SnapshotCommands {
             let is_deleting = |pending: &PendingChange| {
                 pending.volume == id && get_name(&pending.change) == old.snapshot.name
             };
-            list.snapshots.iter().all(|new| new.snapshot.uuid != old.snapshot.uuid)
+            old.snapshot.kind == SnapshotKind::Manual
+                && list.snapshots.iter().all(|new| new.snapshot.uuid != old.snapshot.uuid)
                 && !self.pending.values().any(is_deleting)
         });
         let has_snapshots = !list.snapshots.is_empty();

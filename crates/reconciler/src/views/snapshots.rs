@@ -1,7 +1,7 @@
 //! Lists the snapshots that targets have reported.
 
 use voldrain_api::{self as api, ApiError, ErrorKind};
-use voldrain_types::SnapshotStatus;
+use voldrain_types::{SnapshotKind, SnapshotStatus};
 
 use super::blockers::describe_volume;
 use crate::Reconciler;
@@ -34,6 +34,7 @@ pub fn build_snapshot_view(volume: &Volume, status: &SnapshotStatus) -> api::Sna
         name: snapshot.name.clone(),
         volume: volume.get_record().name.clone(),
         uuid: snapshot.uuid,
+        scheduled: snapshot.kind == SnapshotKind::Scheduled,
         sequence: snapshot.sequence.0,
         created_at_ms: snapshot.created_at_ms,
         size_bytes: snapshot.size_bytes,
@@ -67,6 +68,7 @@ impl Reconciler {
         let ids = selected.into_iter().chain(all_ids.take_while(|_| selected.is_none()));
         let snapshots = ids.map(|id| &cluster.volumes[&id]).flat_map(|volume| {
             (volume.observed.snapshots.iter().flatten())
+                .filter(|status| status.snapshot.kind.is_listed())
                 .filter(move |status| (volume.get_record().name.as_str(), status.snapshot.sequence.0) > after)
                 .map(|status| build_snapshot_view(volume, status))
         });

@@ -65,7 +65,9 @@ impl Replica {
                 }
                 (covered_after..covered_through).contains(&after)
             }
-            ScanMode::Snapshot { .. } => false,
+            ScanMode::Snapshot { .. } | ScanMode::SnapshotRanges { .. } | ScanMode::Revert { .. } => {
+                self.can_serve_snapshot(context, scan.mode, scan.known_committed)
+            }
             ScanMode::Contents | ScanMode::Checksums | ScanMode::Hashes => {
                 let is_own_comparison = connection == ConnectionId::LOCAL
                     && scan.mode != ScanMode::Contents
@@ -78,7 +80,8 @@ impl Replica {
         let (committed, known) = (state.committed, scan.known_committed);
         let precedes_salvage = known.sequence.0.saturating_sub(committed.sequence.0) >= SEQUENCE_JUMP;
         let is_other_history = precedes_salvage || state.lineage.excludes_position(committed, known);
-        if epoch < state.fenced_epoch || scan.blocks.is_empty() || is_other_history {
+        let is_immutable = matches!(scan.mode, ScanMode::Snapshot { .. } | ScanMode::SnapshotRanges { .. });
+        if scan.blocks.is_empty() || (!is_immutable && (epoch < state.fenced_epoch || is_other_history)) {
             return false;
         }
         // Its position no longer shows the requester that its blocks may be of another history.
@@ -110,7 +113,14 @@ impl Replica {
         let (tag, max_bytes) = (context.allocate_tag(), max_bytes.min(scan.max_bytes as usize));
         context.served_scans.insert(
             tag,
-            ServedScan { volume: self.volume, connection, request_tag, covered_through, mode: scan.mode },
+            ServedScan {
+                volume: self.volume,
+                connection,
+                request_tag,
+                covered_through,
+                mode: scan.mode,
+                known_committed: known,
+            },
         );
         context.store.start_scan(tag, self.id, scan.blocks, scan.mode, max_bytes, urgency);
         true

@@ -6,8 +6,10 @@
 
 use std::ops::Range;
 
-use voldrain_storage::{Extent, ExtentContent, OlderVersions, Operation, Record, ReplicaState, ScanResult};
-use voldrain_types::SequenceNumber;
+use voldrain_storage::{
+    Extent, ExtentContent, OlderVersions, Operation, Record, ReplicaState, ScanMode, ScanResult,
+};
+use voldrain_types::{Position, SequenceNumber, Snapshot};
 
 use super::Replica;
 use crate::Safeguard;
@@ -22,16 +24,13 @@ pub(super) fn summarize_snapshots(state: &ReplicaState, is_resumed: bool) -> Sna
         Operation::DeleteSnapshot(sequence) => Some(sequence),
         _ => None,
     });
-    let gap_start = state.gaps.iter().map(|gap| gap.after).min().unwrap_or(state.committed.sequence);
     SnapshotSummary {
         committed: if is_resumed { Vec::new() } else { state.snapshots.clone() },
         released: state.released_snapshots.clone(),
         deleted_in_tail: deletions.collect(),
         covered_through: match state.salvage_bounds.filter(|_| !state.gaps.is_empty()) {
             Some(bounds) => bounds.covered_through,
-            // The source of a copy may have applied a deletion that this log lacks.
-            None if !state.source_positions.is_empty() || state.needs_comparison() => SequenceNumber(0),
-            None => gap_start,
+            None => state.get_snapshot_coverage(),
         },
     }
 }
@@ -55,6 +54,25 @@ fn split_corrupt_extent(extent: Extent) -> Vec<Extent> {
 }
 
 impl Replica {
+    /// Whether a scan in the snapshot's `mode` returns the right versions. `known` is `ScanRequest::known_committed`.
+    ///
+    /// A snapshot never changes, so neither a newer epoch nor an old disk makes its replica a wrong source.
+    pub fn can_serve_snapshot(&self, context: &Context, mode: ScanMode, known: Position) -> bool {
+        let Some(state) = self.get_state(context) else { return false };
+        let is_requested = |snapshot: &Snapshot| match mode {
+            ScanMode::Revert { sequence } => {
+                snapshot.sequence == sequence && state.committed >= known && self.is_trusted()
+            }
+            _ => snapshot.get_position() == known && mode.get_snapshot() == Some(known.sequence),
+        };
+        let is_whole = state.delta_start.is_none()
+            && !state.has_lost_records
+            && state.get_snapshot_coverage() >= known.sequence;
+        let snapshot = state.snapshots.iter().find(|snapshot| is_requested(snapshot));
+        snapshot.is_some_and(|snapshot| !state.released_snapshots.contains(&snapshot.sequence))
+            && (is_whole || !context.config.has_safeguard(Safeguard::SnapshotSource))
+    }
+
     /// Returns whether the replica retained the committed snapshot `sequence`, or has yet to commit it.
     pub(super) fn release_snapshot(&mut self, context: &mut Context, sequence: SequenceNumber) -> bool {
         let is_retained = self.get_state(context).is_some_and(|state| {

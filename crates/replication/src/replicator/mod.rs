@@ -9,6 +9,7 @@ mod leases;
 mod process;
 mod routing;
 mod schedule;
+mod snapshot_reads;
 mod store_positions;
 mod unreadable_log;
 mod waits;

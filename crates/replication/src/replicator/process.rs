@@ -158,6 +158,11 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                     let Some(scan) = self.context.served_scans.remove(&tag) else { continue };
                     let mut reply = None;
                     self.with_volume(scan.volume, |volume, context| {
+                        if scan.mode.get_snapshot().is_some()
+                            && !volume.replica.can_serve_snapshot(context, scan.mode, scan.known_committed)
+                        {
+                            return;
+                        }
                         volume.handle_corrupt_blocks(context.now, &scan, &mut result);
                         // The result may reflect entries that were committed during the scan.
                         reply = volume.replica.get_state(context).map(|state| ScanReply {

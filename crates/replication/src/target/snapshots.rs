@@ -80,11 +80,13 @@ impl Target {
             (SnapshotChange::Create { .. }, None) if snapshots.len() >= MAX_SNAPSHOT_COUNT => {
                 return Some(SnapshotOutcome::LimitExceeded);
             }
-            (SnapshotChange::Create { uuid, name, created_at_ms }, None) => {
+            (SnapshotChange::Create { uuid, name, created_at_ms, kind }, None) => {
                 let (sequence, size_bytes) =
                     (self.log.get_last_position().sequence.next(), self.record.size_bytes);
                 Operation::CreateSnapshot(Box::new(Snapshot {
                     sequence,
+                    epoch: self.record.epoch,
+                    kind,
                     uuid,
                     name,
                     created_at_ms,
@@ -103,6 +105,11 @@ impl Target {
             existed: existing.is_some(),
         });
         None
+    }
+
+    /// Returns `None` until this epoch has committed an entry.
+    pub fn get_committed_snapshots(&self) -> Option<&[Snapshot]> {
+        self.get_committed().map(|_| &self.log.snapshots[..])
     }
 
     /// A full disk stalls the target, and a deletion is the way out.

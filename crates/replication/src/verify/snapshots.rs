@@ -21,7 +21,9 @@ fn find_content(versions: &[&Extent], block: u64, sequence: SequenceNumber) -> C
         Some((ExtentContent::Checksums(hashes), index)) => {
             hashes.get(index).map_or(Content::Corrupt, |hash| Content::Hash(*hash))
         }
-        Some((ExtentContent::Corrupt | ExtentContent::Data(_), _)) => Content::Corrupt,
+        Some((ExtentContent::Corrupt | ExtentContent::Data(_) | ExtentContent::Omitted, _)) => {
+            Content::Corrupt
+        }
         Some((ExtentContent::Zeros, _)) | None => Content::Zeros,
     }
 }

@@ -82,7 +82,7 @@ impl ChangeMap {
     pub fn insert_copy(&mut self, Extent { blocks, stamp, content }: Extent) {
         let (data, is_corrupt) = match content {
             _ if blocks.is_empty() => return,
-            ExtentContent::Checksums(_) => return,
+            ExtentContent::Checksums(_) | ExtentContent::Omitted => return,
             ExtentContent::Data(data) => (Some(data), false),
             ExtentContent::Zeros => (None, false),
             ExtentContent::Corrupt => (None, true),

@@ -37,5 +37,14 @@ define_schema! {
         3 => name: String,
         4 => created_at_ms: u64,
         5 => size_bytes: u64,
+        6 => epoch: u64,
+        7 => kind: enum SnapshotKind,
+    }
+
+    enum SnapshotKind for voldrain_types::SnapshotKind {
+        0 => Manual,
+        1 => Scheduled,
+        2 => Temporary,
+        3 => CloneSource,
     }
 }

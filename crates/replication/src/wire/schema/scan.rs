@@ -34,6 +34,11 @@ define_schema! {
             1 => sequence: u64,
             2 => after: u64,
         },
+        221 => SnapshotRanges {
+            1 => sequence: u64,
+            2 => after: u64,
+        },
+        222 => Revert { 1 => sequence: u64, },
     }
 
     message ScanReply for message::ScanReply {
@@ -73,5 +78,6 @@ define_schema! {
         2 => Zeros,
         3 => Checksums(Vec<u32>),
         4 => Corrupt,
+        220 => Omitted,
     }
 }

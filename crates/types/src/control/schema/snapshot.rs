@@ -9,6 +9,15 @@ define_schema! {
         3 => name: String,
         4 => created_at_ms: u64,
         5 => size_bytes: u64,
+        6 => epoch: u64,
+        7 => kind: enum SnapshotKind,
+    }
+
+    enum SnapshotKind for crate::SnapshotKind {
+        0 => Manual,
+        1 => Scheduled,
+        2 => Temporary,
+        3 => CloneSource,
     }
 
     message SnapshotStatus for crate::SnapshotStatus {
@@ -25,6 +34,7 @@ define_schema! {
             1 => uuid: Bytes,
             2 => name: String,
             3 => created_at_ms: u64,
+            4 => kind: enum SnapshotKind,
         },
         2 => Delete { 1 => name: String, },
     }
