@@ -35,7 +35,7 @@ fn read_pages(path: &Path, is_metadata: bool) -> Result<Vec<(u64, [u8; 4096])>> 
     Ok(pages.filter(|(_, page)| *page != [0; 4096] && is_volume_data(page) != is_metadata).collect())
 }
 
-fn flip_bit(path: &Path, offset: u64) -> Result<()> {
+pub fn flip_bit(path: &Path, offset: u64) -> Result<()> {
     let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
     file.read_exact_at(&mut byte, offset)?;
     report::add_count("flipped_bits", 1);

@@ -10,6 +10,7 @@ mod exclusion;
 mod fencing;
 mod identity;
 mod leadership;
+mod log_holes;
 mod maintenance;
 mod overrides;
 mod placement;
@@ -63,6 +64,7 @@ pub enum Procedure {
     DegradedNode,
     DrainUnderOverload,
     ServingRestore,
+    LogHoles,
     LaggingReplica,
     DeposedLeader,
 }
@@ -95,6 +97,7 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         ServingRestore => serving_restore::check_serving_restore(fixture, rng).await,
         DeposedLeader => leadership::check_deposed_leader(fixture, rng).await,
         LaggingReplica => demotion::check_lagging_replica(fixture, rng).await,
+        LogHoles => log_holes::check_log_holes(fixture, rng).await,
         SingleReplica => copies::check_single_replica(fixture, rng).await,
         DeposedTarget => fencing::check_deposed_target(fixture, true, rng).await,
         StalledEpoch => fencing::check_deposed_target(fixture, false, rng).await,
