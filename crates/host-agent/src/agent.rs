@@ -287,11 +287,11 @@ impl<K: Kernel> Agent<K> {
     }
 
     /// Returns this host's controllers of `subsystem_nqn`, and those of voldrain's other subsystems.
-    fn read_own_controllers(
+    async fn read_own_controllers(
         &self,
         subsystem_nqn: &str,
     ) -> anyhow::Result<(Vec<NvmeController>, Vec<NvmeController>)> {
-        let controllers = self.sysfs.read_controllers()?.into_iter().filter(|controller| {
+        let controllers = self.sysfs.scan_controllers().await?.into_iter().filter(|controller| {
             controller.host_nqn == self.settings.host_nqn
                 && (controller.subsystem_nqn == subsystem_nqn || controller.is_voldrain())
         });
@@ -328,7 +328,11 @@ impl<K: Kernel> Agent<K> {
             return Ok(());
         }
         tracing::info!("disconnected {} of a deleted host from node {}", controller.name, controller.address);
-        if controller.paths.is_empty() { Ok(()) } else { self.sysfs.rescan_host(&self.settings.host_nqn) }
+        if controller.paths.is_empty() {
+            Ok(())
+        } else {
+            self.sysfs.rescan_host(&self.settings.host_nqn).await
+        }
     }
 
     async fn reconcile_controllers(&mut self, nodes: &DiscoveredNodes) -> anyhow::Result<()> {
@@ -336,7 +340,7 @@ impl<K: Kernel> Agent<K> {
         let listed = BTreeSet::from_iter(port_ids.keys().copied());
         // Before sysfs is read, so that a finished connection is not made twice.
         self.collect_connect_results()?;
-        let (controllers, others) = self.read_own_controllers(&nodes.subsystem_nqn)?;
+        let (controllers, others) = self.read_own_controllers(&nodes.subsystem_nqn).await?;
         // A connect of an earlier agent may have finished since the start, and the kernel takes one ID for an NQN.
         self.settings.host_id =
             controllers.iter().find_map(|controller| controller.host_id).unwrap_or(self.settings.host_id);
@@ -404,7 +408,7 @@ impl<K: Kernel> Agent<K> {
         if has_stalled_namespace(&controllers) {
             self.watcher.refresh_connection();
         }
-        self.rescan_after_removal(&controllers)?;
+        self.rescan_after_removal(&controllers).await?;
         self.apply_secret(&controllers).await;
         if is_complete {
             self.remove_controllers(&nodes.subsystem_nqn, &controllers, &listed).await?;
@@ -414,13 +418,13 @@ impl<K: Kernel> Agent<K> {
 
     /// Rescans once an NSID, or one of its sizes, has left the last path. Linux disables a path while the device has
     /// another size, which a node of release 0.3.0 can cause, and enables it only when it scans that path.
-    fn rescan_after_removal(&mut self, controllers: &[NvmeController]) -> anyhow::Result<()> {
+    async fn rescan_after_removal(&mut self, controllers: &[NvmeController]) -> anyhow::Result<()> {
         let paths = controllers.iter().flat_map(|controller| &controller.paths);
         let namespaces = paths.map(|path| (path.nsid, path.size_bytes)).collect();
         if std::mem::replace(&mut self.namespaces, namespaces).is_subset(&self.namespaces) {
             return Ok(());
         }
-        self.sysfs.rescan_host(&self.settings.host_nqn)
+        self.sysfs.rescan_host(&self.settings.host_nqn).await
     }
 
     /// Returns the address and port ID of each node, and whether every node has an address.
@@ -505,7 +509,7 @@ impl<K: Kernel> Agent<K> {
                 continue;
             }
             // A pass can take seconds, so each decision uses the current paths.
-            let (controllers, _) = self.read_own_controllers(subsystem_nqn)?;
+            let (controllers, _) = self.read_own_controllers(subsystem_nqn).await?;
             let is_same = |current: &&NvmeController| {
                 (&current.name, current.address) == (&controller.name, controller.address)
             };

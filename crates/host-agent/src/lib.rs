@@ -21,7 +21,7 @@ mod sysfs;
 
 pub use agent::Agent;
 pub use kernel::{Kernel, LinuxKernel};
-pub use list::{DevicePath, VolumeDevice, list_devices, list_volumes};
+pub use list::{DevicePath, VolumeDevice, list_devices, list_volumes, refresh_device};
 pub use peer_routes::{PeerRoutesArgs, run_peer_routes};
 pub use settings::{RunArgs, Settings};
 pub use sysfs::Sysfs;

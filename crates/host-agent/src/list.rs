@@ -67,6 +67,19 @@ pub fn list_devices(sysfs: &Sysfs) -> anyhow::Result<Vec<VolumeDevice>> {
     Ok(volumes.into_values().collect())
 }
 
+/// Reads the known paths of `device` again, and no others. Returns `None` if none of them leads to its volume any more.
+pub fn refresh_device(sysfs: &Sysfs, device: &VolumeDevice) -> anyhow::Result<Option<VolumeDevice>> {
+    let mut current = VolumeDevice { size_bytes: 0, paths: Vec::new(), ..device.clone() };
+    for known in &device.paths {
+        let found = sysfs.read_device_path(&known.controller, device.device.trim_start_matches("/dev/"))?;
+        if let Some((state, path)) = found.filter(|(_, path)| path.uuid == device.uuid) {
+            (current.nsid, current.size_bytes) = (path.nsid, current.size_bytes.max(path.size_bytes));
+            current.paths.push(DevicePath { state, ana_state: path.ana_state, ..known.clone() });
+        }
+    }
+    Ok((!current.paths.is_empty()).then_some(current))
+}
+
 /// Returns the voldrain volumes that the kernel has a path to, sorted by name.
 pub fn list_volumes(sysfs: &Sysfs, kernel: &impl Kernel) -> anyhow::Result<Vec<VolumeDevice>> {
     let mut volumes = list_devices(sysfs)?;

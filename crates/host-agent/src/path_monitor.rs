@@ -13,7 +13,7 @@
 //! The Keep Alives also count as traffic, so the kernel sends none of its own to a node that answers.
 //! Linux 6.1 does not begin its error recovery while one of its own is in flight (journal/silent-target.md).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -163,13 +163,20 @@ impl<K: Kernel> PathMonitor<K> {
             .retain(|_, (sent_at, task)| sent_at.elapsed() < KEEP_ALIVE_INTERVAL || !task.is_finished());
         let (silent_controllers, others): (Vec<_>, Vec<_>) =
             controllers.iter().partition(|controller| self.is_silent(controller));
+        let silent_ids_by_device: HashMap<_, _> = (silent_controllers.iter())
+            .filter_map(|silent| Some((silent, silent.controller_id?)))
+            .flat_map(|(silent, id)| silent.iter_served_paths().map(move |path| (&path.device, id)))
+            .fold(HashMap::<_, Vec<_>>::new(), |mut ids, (device, id)| {
+                ids.entry(device).or_default().push(id);
+                ids
+            });
         for other in others.into_iter().filter(|other| other.is_live()) {
-            let has_device = |device: &str| other.paths.iter().any(|path| path.device == device);
-            let silent_ids: Vec<_> = (silent_controllers.iter())
-                .filter(|silent| silent.iter_served_paths().any(|path| has_device(&path.device)))
-                .filter_map(|silent| silent.controller_id)
-                .collect();
-            if silent_ids.is_empty() || self.reports.contains_key(&other.name) {
+            if silent_ids_by_device.is_empty() || self.reports.contains_key(&other.name) {
+                continue;
+            }
+            let silent_ids = other.paths.iter().filter_map(|path| silent_ids_by_device.get(&path.device));
+            let silent_ids = BTreeSet::from_iter(silent_ids.flatten().copied());
+            if silent_ids.is_empty() {
                 continue;
             }
             let (kernel, name) = (self.kernel.clone(), other.name.clone());

@@ -1,6 +1,6 @@
 //! Decides which controllers may be removed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
 
 use voldrain_nvme::server::is_controller_of_port;
@@ -83,13 +83,10 @@ pub(crate) fn find_dependent_device<'a>(
     listed: &BTreeSet<SocketAddr>,
     former_attachments: &FormerAttachments,
 ) -> Option<&'a str> {
-    let has_other_path = |path: &NamespacePath| {
-        (controllers.iter())
-            .filter(|other| {
-                other.name != controller.name && other.is_live() && listed.contains(&other.address)
-            })
-            .any(|other| other.paths.iter().any(|other_path| other_path.device == path.device))
-    };
+    let others = (controllers.iter())
+        .filter(|other| other.name != controller.name && other.is_live() && listed.contains(&other.address));
+    let other_devices: HashSet<_> = others.flat_map(|other| &other.paths).map(|path| &path.device).collect();
+    let has_other_path = |path: &NamespacePath| other_devices.contains(&path.device);
     let is_replaced = listed.contains(&controller.address);
     let is_needed =
         |path: &&NamespacePath| (controller.is_path_served(path) && !is_replaced) || !has_other_path(path);

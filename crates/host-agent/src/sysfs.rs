@@ -115,6 +115,12 @@ fn parse_device_name(path_name: &str) -> Option<String> {
     Some(format!("nvme{}n{}", subsystem.parse::<u32>().ok()?, namespace.parse::<u32>().ok()?))
 }
 
+/// Returns the path directory `nvme0c3n1` for the controller `nvme3` and the multipath device `nvme0n1`.
+fn format_path_name(controller: &str, device: &str) -> Option<String> {
+    let (subsystem, namespace) = device.rsplit_once('n')?;
+    Some(format!("{subsystem}c{}n{namespace}", controller.strip_prefix("nvme")?))
+}
+
 fn read_path(directory: &Path, name: String, device: String) -> io::Result<NamespacePath> {
     Ok(NamespacePath {
         name,
@@ -193,6 +199,25 @@ impl Sysfs {
         Ok(controllers)
     }
 
+    /// Like `read_controllers`, on another thread. It takes 20 µs for each path, which would delay the path monitor.
+    pub(crate) async fn scan_controllers(&self) -> anyhow::Result<Vec<NvmeController>> {
+        let sysfs = self.clone();
+        tokio::task::spawn_blocking(move || sysfs.read_controllers()).await?
+    }
+
+    /// Returns the state of `controller` and its path to `device`, such as `nvme0n1`, if it has one.
+    pub(crate) fn read_device_path(
+        &self,
+        controller: &str,
+        device: &str,
+    ) -> anyhow::Result<Option<(String, NamespacePath)>> {
+        let directory = self.get_directory(controller);
+        let Some(name) = format_path_name(controller, device) else { return Ok(None) };
+        let result = read_path(&directory.join(&name), name, device.to_owned())
+            .and_then(|path| Ok((read_attribute(&directory, "state")?, path)));
+        ignore_removed(result).with_context(|| format!("cannot read {}", directory.display()))
+    }
+
     /// Reads `controller` again. Returns `None` if it is unreadable, or its name now belongs to another.
     pub(crate) fn refresh_controller(&self, controller: &NvmeController) -> Option<NvmeController> {
         let current =
@@ -213,16 +238,16 @@ impl Sysfs {
     }
 
     /// Returns whether `host_nqn` has a path to any voldrain volume.
-    pub fn has_devices(&self, host_nqn: &str) -> anyhow::Result<bool> {
-        Ok(self.read_controllers()?.iter().any(|controller| {
+    pub async fn has_devices(&self, host_nqn: &str) -> anyhow::Result<bool> {
+        Ok(self.scan_controllers().await?.iter().any(|controller| {
             controller.host_nqn == host_nqn && controller.is_voldrain() && !controller.paths.is_empty()
         }))
     }
 
     /// Returns the controllers of `host_nqn` that have a namespace and no secret. Once its node requires
     /// authentication, Linux deletes such a controller, or its I/O waits if it has the placeholder.
-    pub fn list_controllers_without_secret(&self, host_nqn: &str) -> anyhow::Result<Vec<String>> {
-        let mut controllers = self.read_controllers()?;
+    pub async fn list_controllers_without_secret(&self, host_nqn: &str) -> anyhow::Result<Vec<String>> {
+        let mut controllers = self.scan_controllers().await?;
         controllers.retain(|controller| {
             // A kernel without DH-HMAC-CHAP has no such attribute.
             let secret = read_attribute(&self.get_directory(&controller.name), SECRET_ATTRIBUTE);
@@ -260,8 +285,8 @@ impl Sysfs {
 
     /// Linux ignores a namespace whose UUID another NSID still has on any controller. So a volume that was
     /// detached and attached again lacks paths until a scan that follows the old NSID's removal.
-    pub fn rescan_host(&self, host_nqn: &str) -> anyhow::Result<()> {
-        let controllers = self.read_controllers()?.into_iter();
+    pub async fn rescan_host(&self, host_nqn: &str) -> anyhow::Result<()> {
+        let controllers = self.scan_controllers().await?.into_iter();
         controllers
             .filter(|controller| {
                 controller.host_nqn == host_nqn && controller.is_voldrain() && controller.is_live()

@@ -768,7 +768,7 @@ async fn host_without_a_secret_connects_with_a_placeholder_if_the_kernel_takes_o
 
     kernel.add_controller(1, SUBSYSTEM_NQN, "live", &[(1, "optimized")]);
     write_attributes(&kernel.get_directory(1), &[("dhchap_secret", secret)]);
-    assert_eq!(kernel.get_sysfs().list_controllers_without_secret(HOST_NQN).unwrap(), ["nvme1"]);
+    assert_eq!(kernel.get_sysfs().list_controllers_without_secret(HOST_NQN).await.unwrap(), ["nvme1"]);
 }
 
 #[tokio::test]

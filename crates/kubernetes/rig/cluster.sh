@@ -3,6 +3,8 @@
 
 # The first address of the service range, at which pods expect the API server.
 API_ADDRESS=192.0.2.225
+# Each machine has a second address there, for `storage.networks`.
+STORAGE_PREFIX=198.51.100
 declare -A HOST_NUMBERS=([system]=10 [storage-1]=11 [storage-2]=12 [storage-3]=13 [storage-4]=14 [guest-1]=21 [guest-2]=22)
 declare -A MACHINE_PIDS
 
@@ -105,7 +107,7 @@ power_on_machine() {
     ip netns add "$name"
     ip link add "$name" type veth peer name eth0 address "$(format_mac_address "$name")" netns "$name"
     ip link set "$name" master bridge0 up
-    printf '%s\n' 'link set lo up' "address add $address/24 dev eth0" 'link set eth0 up' | ip -n "$name" -batch -
+    printf '%s\n' 'link set lo up' "address add "{"$address","$STORAGE_PREFIX.${HOST_NUMBERS[$name]}"}"/24 dev eth0" 'link set eth0 up' | ip -n "$name" -batch -
     NODE_NAME=$name NODE_ADDRESS=$address NODE_LABELS=$labels nsenter --net="/run/netns/$name" \
         unshare --mount --pid --uts --ipc --fork --mount-proc --kill-child bash "$SOURCE/machine.sh" >>"$RIG/$name/log/init.log" 2>&1 &
     MACHINE_PIDS[$name]=$!

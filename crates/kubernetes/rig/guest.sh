@@ -11,6 +11,7 @@ cp /var/lib/tools/libseccomp.so.2 /usr/lib
 cp /share/hosts /etc/hosts
 busybox ip link set lo up
 busybox ip address add "$NODE_ADDRESS/24" dev eth0
+busybox ip address add "198.51.100.${NODE_ADDRESS##*.}/24" dev eth0
 busybox ip link set eth0 up
 mkdir -p "/share/$NODE_NAME-log"
 mount --bind "/share/$NODE_NAME-log" /var/log

@@ -14,6 +14,7 @@ hosts:
 operator:
   nodeSelector: {role: system}
   machineApiVersion: v1beta2
+csiController: {replicaCount: 1}
 sidecars:
   provisioner: example.org/provisioner:1
   attacher: example.org/attacher:1

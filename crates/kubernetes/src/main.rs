@@ -7,6 +7,7 @@ mod csi;
 mod enrollment;
 mod node_plugin;
 mod operator;
+mod storage_address;
 
 use std::process::ExitCode;
 
@@ -24,6 +25,7 @@ enum Command {
     Operator(operator::Args),
     Credentials(credentials::Args),
     RestartStoragePod(operator::RestartArgs),
+    FindAddress(storage_address::Args),
     /// Fail while a volume is attached, as the hook before an uninstallation
     CheckUninstall(operator::Args),
     /// Wait for SIGTERM, as the container of a guard pod
@@ -37,6 +39,7 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Operator(args) => operator::run(args).await,
         Command::Credentials(args) => credentials::run(args).await,
         Command::RestartStoragePod(args) => operator::restart_storage_pod(args).await,
+        Command::FindAddress(args) => storage_address::print_address(&args),
         Command::CheckUninstall(args) => operator::check_uninstall(args).await,
         Command::Guard => std::future::pending().await,
     }
@@ -58,7 +61,11 @@ fn main() -> Result<ExitCode> {
     initialize_logging(LogFormat::default());
     #[allow(deprecated, reason = "the provider of every other link")]
     rustls::crypto::ring::default_provider().install_default().expect("no provider is installed yet");
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // Each volume's mount can block a thread, and the host agent's Keep Alives must not queue behind those.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(2 * voldrain_nvme::server::MAX_NAMESPACE_COUNT)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(run_until_termination(command));
     // A blocking call on a volume without a path may never return.
     runtime.shutdown_background();

@@ -58,6 +58,13 @@ storage:
   tolerations: []
   # Must exist on each node, so that a disk that is not mounted is not replaced by an empty directory.
   dataDirectory: /var/lib/voldrain/node
+  # A directory on each disk that takes replicas, such as /mnt/voldrain/a/data. Default: dataDirectory.
+  disks: []
+  # Contains the mount points of all disks. The pod sees a disk that is mounted later, and starts without a missing one.
+  disksDirectory: /mnt/voldrain
+  # CIDR ranges of a separate network for replication and for the hosts' I/O. Each storage node advertises its address
+  # in one of them. Default: the node's IP.
+  networks: []
   # Nodes with the same value of this label can fail together. A node without it is its own failure domain.
   failureDomainLabel: topology.kubernetes.io/zone
   # The storage pods that an upgrade of the chart restarts at a time.
@@ -85,7 +92,13 @@ operator:
   # The version of Cluster API's Machines in this cluster, such as v1beta2, to evacuate those that are deleted.
   machineApiVersion: ""
   certificateRenewalInterval: 1day
-  # For the CSI controller too.
+  nodeSelector: {}
+  tolerations: []
+
+csiController:
+  # The pods are spread over machines, and their sidecars elect a leader.
+  replicaCount: 2
+  # Default: the operator's.
   nodeSelector: {}
   tolerations: []
 

@@ -15,7 +15,8 @@ use crate::csi::controller_service_capability::{Rpc, rpc};
 use crate::csi::*;
 use crate::enrollment::{HOST_NQN_PREFIX, is_same_node};
 
-/// Shorter than the timeout that the chart gives the sidecars, so that the claim's event names the blocker.
+/// With 15 s of retries during an election, a call still ends before the 60 s that the chart gives the sidecars, so
+/// that the claim's event names the blocker.
 const READY_TIMEOUT: Duration = Duration::from_secs(20);
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 

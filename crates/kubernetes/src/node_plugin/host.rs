@@ -10,14 +10,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use tokio::sync::Mutex;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
-use voldrain_host_agent::{Agent, LinuxKernel, RunArgs, Settings, Sysfs, VolumeDevice, list_devices};
+use voldrain_host_agent::{Agent, LinuxKernel, RunArgs, Settings, Sysfs, VolumeDevice};
 use voldrain_nvme::auth::Secret;
 use voldrain_transport::write_file_atomically;
 use voldrain_types::control::{Endpoint, HostSecret};
 
+use super::devices::DeviceIndex;
 use crate::enrollment::{HOST_PATH, HostRequest, HostResponse, OperatorClient};
 
 const MACHINE_ID_FILE: &str = "machine-id";
@@ -34,7 +35,6 @@ const IDLE_REGISTRATION_INTERVAL: Duration = Duration::from_secs(60);
 const DEVICE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Between the checks while authentication is being turned on or off.
 const TRANSITION_INTERVAL: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the agent may go without finding a device before discovery starts again from other nodes.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_AGENT_LIFETIME: Duration = Duration::from_secs(10);
@@ -79,20 +79,6 @@ fn read_or_create_file(path: &Path, create_text: impl FnOnce() -> String) -> Res
 
 fn generate_secret() -> String {
     Secret::from_key(rand::random()).to_text()
-}
-
-/// Returns the device of the volume `uuid` if it can take I/O and has at least `min_size_bytes`.
-fn find_usable_device(sysfs: &Sysfs, uuid: Uuid, min_size_bytes: u64) -> Result<Option<VolumeDevice>> {
-    let Some(device) = find_device(sysfs, uuid)? else { return Ok(None) };
-    let is_served = device.paths.iter().any(|path| path.is_live() && path.ana_state == "optimized");
-    // Linux resizes a path before the device, and the device follows whichever path it scanned last.
-    let size_bytes = sysfs.read_device_size(&device.device)?;
-    let size_bytes = size_bytes.filter(|&size_bytes| is_served && size_bytes >= min_size_bytes);
-    Ok(size_bytes.map(|size_bytes| VolumeDevice { size_bytes, ..device }))
-}
-
-fn find_device(sysfs: &Sysfs, uuid: Uuid) -> Result<Option<VolumeDevice>> {
-    Ok(list_devices(sysfs)?.into_iter().find(|device| device.uuid == uuid.to_string()))
 }
 
 impl HostArgs {
@@ -161,6 +147,7 @@ pub struct Host {
     args: HostArgs,
     pub host_nqn: String,
     sysfs: Sysfs,
+    pub devices: DeviceIndex,
     agent: Mutex<Option<RunningAgent>>,
 }
 
@@ -177,10 +164,11 @@ impl Host {
         let host = Self {
             host_nqn: read_file(&args.state_dir.join(NQN_FILE))?,
             args,
+            devices: DeviceIndex::new(sysfs.clone()),
             sysfs,
             agent: Mutex::default(),
         };
-        host.restart_agent(&mut *host.agent.lock().await, Vec::new())?;
+        host.restart_agent(&mut *host.agent.lock().await, Vec::new()).await?;
         Ok(host)
     }
 
@@ -191,7 +179,7 @@ impl Host {
                 tracing::info!("changed the host's secret");
                 let agent = &mut *self.agent.lock().await;
                 if let Some(endpoints) = agent.as_ref().map(|agent| agent.endpoints.clone()) {
-                    self.restart_agent(agent, endpoints)?;
+                    self.restart_agent(agent, endpoints).await?;
                 }
             }
             let is_removal_pending = self.args.no_authentication && self.args.find_secret_file().is_some();
@@ -204,7 +192,7 @@ impl Host {
     async fn wait_until_idle(&self) {
         loop {
             sleep(IDLE_REGISTRATION_INTERVAL).await;
-            if self.sysfs.has_devices(&self.host_nqn).is_ok_and(|has_devices| !has_devices) {
+            if self.sysfs.has_devices(&self.host_nqn).await.is_ok_and(|has_devices| !has_devices) {
                 return;
             }
         }
@@ -213,7 +201,7 @@ impl Host {
     /// Waits for the agent to replace the controllers that the registration of a secret would delete.
     async fn wait_until_controllers_have_secret(&self) -> Result<()> {
         loop {
-            let controllers = self.sysfs.list_controllers_without_secret(&self.host_nqn)?;
+            let controllers = self.sysfs.list_controllers_without_secret(&self.host_nqn).await?;
             if self.args.no_authentication || controllers.is_empty() {
                 return Ok(());
             }
@@ -227,12 +215,12 @@ impl Host {
     }
 
     /// Without `endpoints`, the agent uses the nodes that the kernel is connected to, and runs only if there is a device.
-    fn restart_agent(
+    async fn restart_agent(
         &self,
         running_agent: &mut Option<RunningAgent>,
         endpoints: Vec<Endpoint>,
     ) -> Result<()> {
-        if endpoints.is_empty() && !self.sysfs.has_devices(&self.host_nqn)? {
+        if endpoints.is_empty() && !self.sysfs.has_devices(&self.host_nqn).await? {
             running_agent.take().inspect(|previous| previous.task.abort());
             return Ok(());
         }
@@ -243,7 +231,8 @@ impl Host {
             secret_file: self.args.find_secret_file(),
             ..AgentCommand::try_parse_from(["agent", "--discovery", "localhost"])?.args
         };
-        let agent = Agent::new(Settings::load(args)?, self.sysfs.clone(), LinuxKernel)?;
+        let (settings, sysfs) = (Settings::load(args)?, self.sysfs.clone());
+        let agent = spawn_blocking(move || Agent::new(settings, sysfs, LinuxKernel)).await??;
         let task = tokio::spawn(async {
             if let Err(error) = agent.run_with_routes().await {
                 // Without the agent, volumes lose their paths one by one. The kubelet restarts the plugin.
@@ -263,22 +252,20 @@ impl Host {
     async fn rediscover_paths(&self, endpoints: &[Endpoint], waited_time: Duration) -> Result<()> {
         let agent = &mut *self.agent.lock().await;
         let Some(started_at) = agent.as_ref().map(|agent| agent.started_at) else {
-            return self.restart_agent(agent, endpoints.to_vec());
+            return self.restart_agent(agent, endpoints.to_vec()).await;
         };
-        if waited_time < DISCOVERY_TIMEOUT || started_at.elapsed() < MIN_AGENT_LIFETIME {
+        // The kernel connects to one node at a time, and a restart would only delay the remaining ones.
+        let is_connecting = waited_time < DEVICE_TIMEOUT / 2 && self.devices.has_new_paths(DISCOVERY_TIMEOUT);
+        if waited_time < DISCOVERY_TIMEOUT || started_at.elapsed() < MIN_AGENT_LIFETIME || is_connecting {
             return Ok(());
         }
-        self.sysfs.rescan_host(&self.host_nqn)?;
+        self.sysfs.rescan_host(&self.host_nqn).await?;
         let request = self.args.build_request(None)?;
         let response =
             timeout(DISCOVERY_TIMEOUT, self.args.operator.send_request::<HostResponse>(HOST_PATH, &request))
                 .await;
         let current_endpoints = response.ok().and_then(Result::ok).map(|response| response.endpoints);
-        self.restart_agent(agent, [endpoints, &current_endpoints.unwrap_or_default()].concat())
-    }
-
-    pub fn find_device(&self, uuid: Uuid) -> Result<Option<VolumeDevice>> {
-        find_device(&self.sysfs, uuid)
+        self.restart_agent(agent, [endpoints, &current_endpoints.unwrap_or_default()].concat()).await
     }
 
     /// Returns the device of the volume `uuid` once it can take I/O and has at least `min_size_bytes`.
@@ -292,8 +279,8 @@ impl Host {
         // A controller of an earlier process may have created the device, which still needs an agent for its other paths.
         self.rediscover_paths(endpoints, Duration::ZERO).await?;
         loop {
-            let device = find_usable_device(&self.sysfs, uuid, min_size_bytes)?;
-            if let Some(device) = device.filter(|device| Path::new(&device.device).exists()) {
+            let has_file = |device: &str| Path::new(device).exists();
+            if let Some(device) = self.devices.find_usable_device(uuid, min_size_bytes, has_file).await? {
                 return Ok(device);
             }
             ensure!(
@@ -302,53 +289,14 @@ impl Host {
                  log of the node plugin. On a kernel without DH-HMAC-CHAP, set hosts.authentication to false"
             );
             self.rediscover_paths(endpoints, start_time.elapsed()).await?;
-            sleep(POLL_INTERVAL).await;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tempfile::TempDir;
-
+    use super::super::devices::tests::{HOST_NQN, create_sysfs, write_attribute};
     use super::*;
-
-    const HOST_NQN: &str = "nqn.2027-01.test:host";
-
-    fn write_attribute(root: &TempDir, name: &str, value: &str) {
-        write_file(&root.path().join(name), value).unwrap();
-    }
-
-    /// Returns a sysfs tree with one controller, whose path to the volume with the nil UUID has 2 MiB.
-    fn create_sysfs() -> (TempDir, Sysfs) {
-        let root = TempDir::new().unwrap();
-        for (name, value) in [
-            ("transport", "tcp"),
-            ("address", "traddr=127.0.0.1,trsvcid=4420"),
-            ("hostnqn", HOST_NQN),
-            ("subsysnqn", "nqn.2027-01.test:subsystem"),
-            ("model", "voldrain"),
-            ("state", "live"),
-            ("nvme0c0n1/nsid", "1"),
-            ("nvme0c0n1/uuid", &Uuid::nil().to_string()),
-            ("nvme0c0n1/ana_state", "optimized"),
-            ("nvme0c0n1/size", "4096"),
-        ] {
-            write_attribute(&root, &format!("class/nvme/nvme0/{name}"), value);
-        }
-        let sysfs = Sysfs::new(root.path());
-        (root, sysfs)
-    }
-
-    #[test]
-    fn device_that_is_smaller_than_its_path_has_not_grown() {
-        let (root, sysfs) = create_sysfs();
-        for (sector_count, expected) in [("2048", None), ("4096", Some(2 << 20))] {
-            write_attribute(&root, "block/nvme0n1/size", sector_count);
-            let device = find_usable_device(&sysfs, Uuid::nil(), 2 << 20).unwrap();
-            assert_eq!(device.map(|device| device.size_bytes), expected);
-        }
-    }
 
     #[derive(Parser)]
     struct HostCommand {
@@ -362,21 +310,24 @@ mod tests {
         let state_dir = root.path().to_str().unwrap();
         let flags = ["plugin", "--state-dir", state_dir, "--operator-url=unused", "--enrollment-dir=unused"];
         let args = HostCommand::parse_from(flags).args;
-        let host = Host { args, host_nqn: "nqn.2027-01.test:other".into(), sysfs, agent: Mutex::default() };
+        let devices = DeviceIndex::new(sysfs.clone());
+        let host =
+            Host { args, host_nqn: "nqn.2027-01.test:other".into(), sysfs, devices, agent: Mutex::default() };
         let mut agent = None;
-        host.restart_agent(&mut agent, Vec::new()).unwrap();
+        host.restart_agent(&mut agent, Vec::new()).await.unwrap();
         assert!(agent.is_none());
     }
 
-    #[test]
-    fn controller_without_a_secret_delays_the_registration_on_any_kernel() {
+    #[tokio::test]
+    async fn controller_without_a_secret_delays_the_registration_on_any_kernel() {
         let (root, sysfs) = create_sysfs();
-        let list_controllers = |host_nqn| sysfs.list_controllers_without_secret(host_nqn).unwrap();
-        assert_eq!(list_controllers(HOST_NQN), ["nvme0"]);
+        let list_controllers =
+            async |host_nqn| sysfs.list_controllers_without_secret(host_nqn).await.unwrap();
+        assert_eq!(list_controllers(HOST_NQN).await, ["nvme0"]);
         write_attribute(&root, "class/nvme/nvme0/dhchap_secret", "none");
-        assert_eq!(list_controllers(HOST_NQN), ["nvme0"]);
-        assert!(list_controllers("nqn.2027-01.test:other").is_empty());
+        assert_eq!(list_controllers(HOST_NQN).await, ["nvme0"]);
+        assert!(list_controllers("nqn.2027-01.test:other").await.is_empty());
         write_attribute(&root, "class/nvme/nvme0/dhchap_secret", &generate_secret());
-        assert!(list_controllers(HOST_NQN).is_empty());
+        assert!(list_controllers(HOST_NQN).await.is_empty());
     }
 }

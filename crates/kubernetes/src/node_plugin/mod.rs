@@ -1,5 +1,6 @@
 //! The CSI Node service. Its state is the kernel's: devices in sysfs, and mounts.
 
+mod devices;
 mod formatting;
 mod host;
 mod mounts;
@@ -95,8 +96,9 @@ impl NodeService {
     }
 
     /// Returns the device of a volume that is staged or published at `path`.
-    fn find_mounted_device(&self, volume_id: &str, path: &Path) -> Result<VolumeDevice, Status> {
-        match self.host.find_device(VolumeHandle::parse(volume_id)?.uuid).map_err(convert_error)? {
+    async fn find_mounted_device(&self, volume_id: &str, path: &Path) -> Result<VolumeDevice, Status> {
+        let device = self.host.devices.find_device(VolumeHandle::parse(volume_id)?.uuid).await;
+        match device.map_err(convert_error)? {
             Some(device) if mounts::is_mounted(path, device.device.as_ref()).map_err(convert_error)? => {
                 Ok(device)
             }
@@ -167,11 +169,8 @@ impl node_server::Node for NodeService {
         let device = self.wait_for_device(&request.volume_id, &request.publish_context).await?;
         let is_read_only = request.readonly || access.is_read_only;
         let publish = move || {
-            if mounts::is_mounted(&path, &device)? {
-                let mount = mounts::find_mount(&path)?;
-                if !is_read_only || mount.is_some_and(|mount| mount.mount_options.contains_key("ro")) {
-                    return Ok(());
-                }
+            if mounts::is_mounted(&path, &device)? && (!is_read_only || mounts::is_read_only(&path)?) {
+                return Ok(());
             }
             if access.is_exclusive && mounts::is_mounted_elsewhere(&device, [&staging_path, &path])? {
                 return Err(
@@ -203,7 +202,7 @@ impl node_server::Node for NodeService {
     ) -> Reply<NodeExpandVolumeResponse> {
         let request = request.into_inner();
         let path = require_path("volume_path", &request.volume_path)?;
-        self.find_mounted_device(&request.volume_id, &path)?;
+        self.find_mounted_device(&request.volume_id, &path).await?;
         let uuid = VolumeHandle::parse(&request.volume_id)?.uuid;
         let required_bytes =
             request.capacity_range.unwrap_or_default().required_bytes.try_into().unwrap_or(0);
@@ -224,7 +223,7 @@ impl node_server::Node for NodeService {
         request: Request<NodeGetVolumeStatsRequest>,
     ) -> Reply<NodeGetVolumeStatsResponse> {
         let path = require_path("volume_path", &request.get_ref().volume_path)?;
-        let device = self.find_mounted_device(&request.get_ref().volume_id, &path)?;
+        let device = self.find_mounted_device(&request.get_ref().volume_id, &path).await?;
         let usage = tokio::task::spawn_blocking(move || measure_usage(&path, device.size_bytes)).await;
         let usage = usage.map_err(anyhow::Error::from).flatten().map_err(convert_error)?;
         Ok(Response::new(NodeGetVolumeStatsResponse { usage }))

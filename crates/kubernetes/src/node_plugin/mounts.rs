@@ -8,10 +8,17 @@ use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
 use procfs::process::{MountInfo, Process};
+use rustix::fs::{
+    AtFlags, CWD, FsWord, StatVfsMountFlags, Statx, StatxAttributes, StatxFlags, makedev, statfs, statvfs,
+    statx,
+};
+use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
 use super::formatting::prepare_file_system;
 use crate::csi::FileSystem;
+
+const XFS_MAGIC: FsWord = 0x5846_5342;
 
 pub(super) fn run_program(command: &mut Command, is_success: impl Fn(i32) -> bool) -> Result<Output> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
@@ -30,29 +37,25 @@ pub(super) fn run_checked(command: &mut Command) -> Result<()> {
     run_program(command, |code| code == 0).map(drop)
 }
 
-/// Returns the topmost mount at `path`. It does not access the mount, which fails if its device is gone.
-pub fn find_mount(path: &Path) -> Result<Option<MountInfo>> {
-    let (Some(parent), Some(name)) = (path.parent().filter(|parent| parent.exists()), path.file_name())
-    else {
-        return Ok(None);
-    };
-    let path = parent.canonicalize()?.join(name);
-    // The kernel escapes these characters in /proc/self/mountinfo.
-    let escaped_path =
-        ['\\', ' ', '\t', '\n'].iter().fold(path.to_string_lossy().into_owned(), |text, &character| {
-            text.replace(character, &format!("\\{:03o}", character as u32))
-        });
-    Ok(Process::myself()?
-        .mountinfo()?
-        .into_iter()
-        .rfind(|mount| mount.mount_point == Path::new(&escaped_path)))
+/// Returns the attributes of the topmost mount at `path`. A file system whose device is gone may count as none.
+fn find_mount(path: &Path) -> Result<Option<Statx>> {
+    match statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::INO) {
+        Ok(status) => Ok(status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT).then_some(status)),
+        Err(Errno::NOENT | Errno::NOTDIR | Errno::IO) => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("cannot examine {}", path.display())),
+    }
 }
 
 /// Whether `path` is a mount of the file system on `device`, or of the device file itself. A host that was
 /// detached keeps the mount of a device that no longer exists.
 pub fn is_mounted(path: &Path, device: &Path) -> Result<bool> {
     let Some(mount) = find_mount(path)? else { return Ok(false) };
-    Ok(is_mount_of(&mount, device, fs::metadata(device)?.rdev()))
+    let (number, device) = (makedev(mount.stx_dev_major, mount.stx_dev_minor), fs::metadata(device)?);
+    Ok(number == device.rdev() || (number, mount.stx_ino) == (device.dev(), device.ino()))
+}
+
+pub fn is_read_only(path: &Path) -> Result<bool> {
+    Ok(statvfs(path)?.f_flag.contains(StatVfsMountFlags::RDONLY))
 }
 
 fn is_mount_of(mount: &MountInfo, device: &Path, number: u64) -> bool {
@@ -62,11 +65,16 @@ fn is_mount_of(mount: &MountInfo, device: &Path, number: u64) -> bool {
             && device.strip_prefix("/dev") == Path::new(&mount.root).strip_prefix("/"))
 }
 
-/// Whether `device` is mounted anywhere but at `own_paths`.
+/// Whether `device` is mounted anywhere but at `own_paths`. Only this function reads all of the machine's mounts.
 pub fn is_mounted_elsewhere(device: &Path, own_paths: [&Path; 2]) -> Result<bool> {
-    let own_mounts: Vec<_> = own_paths.into_iter().map(find_mount).collect::<Result<_>>()?;
-    let is_own =
-        |mount: &MountInfo| own_mounts.iter().flatten().any(|own| own.mount_point == mount.mount_point);
+    let own_paths = Vec::from_iter(own_paths.into_iter().filter_map(|path| {
+        let path = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
+        // The kernel escapes these characters in /proc/self/mountinfo.
+        Some(['\\', ' ', '\t', '\n'].iter().fold(path.to_string_lossy().into_owned(), |text, &character| {
+            text.replace(character, &format!("\\{:03o}", character as u32))
+        }))
+    }));
+    let is_own = |mount: &MountInfo| own_paths.iter().any(|path| mount.mount_point == Path::new(path));
     let number = fs::metadata(device)?.rdev();
     Ok(Process::myself()?
         .mountinfo()?
@@ -75,11 +83,14 @@ pub fn is_mounted_elsewhere(device: &Path, own_paths: [&Path; 2]) -> Result<bool
 }
 
 pub fn unmount_all(path: &Path) -> Result<()> {
-    while find_mount(path)?.is_some() {
-        unmount(path, UnmountFlags::NOFOLLOW)
-            .with_context(|| format!("cannot unmount {}", path.display()))?;
+    loop {
+        match unmount(path, UnmountFlags::NOFOLLOW) {
+            Ok(()) => {}
+            // The path is no mount point, or does not exist.
+            Err(Errno::INVAL | Errno::NOENT | Errno::NOTDIR) => return Ok(()),
+            Err(error) => return Err(error).with_context(|| format!("cannot unmount {}", path.display())),
+        }
     }
-    Ok(())
 }
 
 /// Unmounts `path` and removes its file or empty directory.
@@ -122,9 +133,84 @@ pub fn bind_mount(source: &Path, path: &Path, is_read_only: bool) -> Result<()> 
 
 /// Grows the file system that is mounted at `path` to the size of `device`. Raw block needs nothing.
 pub fn grow_file_system(device: &Path, path: &Path) -> Result<()> {
-    match find_mount(path)?.and_then(|mount| FileSystem::parse(&mount.fs_type)) {
-        Some(FileSystem::Ext4) if path.is_dir() => run_checked(Command::new("resize2fs").arg(device)),
-        Some(FileSystem::Xfs) if path.is_dir() => run_checked(Command::new("xfs_growfs").arg("-d").arg(path)),
-        _ => Ok(()),
+    if !is_mounted(path, device)? || !path.is_dir() {
+        return Ok(());
+    }
+    match statfs(path)?.f_type == XFS_MAGIC {
+        true => run_checked(Command::new("xfs_growfs").arg("-d").arg(path)),
+        false => run_checked(Command::new("resize2fs").arg(device)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::PathBuf;
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// A loop device of 320 MiB, with a directory for its mounts.
+    struct LoopDevice {
+        path: PathBuf,
+        directory: TempDir,
+    }
+
+    impl LoopDevice {
+        fn create() -> Self {
+            let directory = TempDir::new().unwrap();
+            let image = directory.path().join("image");
+            File::create(&image).unwrap().set_len(320 << 20).unwrap();
+            let output =
+                run_program(Command::new("losetup").args(["--find", "--show"]).arg(image), |code| code == 0);
+            Self { path: String::from_utf8(output.unwrap().stdout).unwrap().trim().into(), directory }
+        }
+
+        fn grow_image(&self, size_bytes: u64) {
+            let image = File::options().write(true).open(self.directory.path().join("image"));
+            image.unwrap().set_len(size_bytes).unwrap();
+            run_checked(Command::new("losetup").arg("--set-capacity").arg(&self.path)).unwrap();
+        }
+    }
+
+    impl Drop for LoopDevice {
+        fn drop(&mut self) {
+            for entry in fs::read_dir(self.directory.path()).unwrap() {
+                _ = unmount_all(&entry.unwrap().path());
+            }
+            _ = run_checked(Command::new("losetup").arg("--detach").arg(&self.path));
+        }
+    }
+
+    #[test]
+    #[ignore = "needs root and xfsprogs"]
+    fn privileged_mounts_are_told_apart_by_device_and_removed_even_after_a_shutdown() {
+        let (device, other) = (LoopDevice::create(), LoopDevice::create());
+        let [staging, target, file] =
+            ["staging 1", "target", "file"].map(|name| device.directory.path().join(name));
+        assert!(!is_mounted(&staging, &device.path).unwrap());
+        mount_device(&device.path, &staging, FileSystem::Xfs, &[]).unwrap();
+        assert!(!is_mounted_elsewhere(&device.path, [&staging, &target]).unwrap());
+        bind_mount(&staging, &target, true).unwrap();
+        bind_mount(&device.path, &file, false).unwrap();
+        assert!(is_mounted_elsewhere(&device.path, [&staging, &target]).unwrap());
+        fs::create_dir(staging.join("directory")).unwrap();
+        assert!(!is_mounted(&staging.join("directory"), &device.path).unwrap());
+        for path in [&staging, &target, &file] {
+            assert!(is_mounted(path, &device.path).unwrap() && !is_mounted(path, &other.path).unwrap());
+            assert_eq!(is_read_only(path).unwrap(), *path == target);
+        }
+
+        device.grow_image(640 << 20);
+        grow_file_system(&device.path, &staging).unwrap();
+        let usage = statvfs(&staging).unwrap();
+        assert!(usage.f_blocks * usage.f_frsize > 500 << 20);
+
+        run_checked(Command::new("xfs_io").args(["-x", "-c", "shutdown"]).arg(&staging)).unwrap();
+        for path in [&staging, &target, &file] {
+            assert!(!is_mounted(path, &other.path).unwrap());
+            remove_mount_point(path).unwrap();
+            assert!(!path.exists());
+        }
     }
 }

@@ -20,7 +20,7 @@
 {{- $configuration := append $component (dict "client.toml" (include "voldrain.clientConfiguration" .)) }}
 {{- $sidecarArguments := dict
   "provisioner" (list "--default-fstype=ext4" "--enable-capacity" "--capacity-ownerref-level=2" "--capacity-for-immediate-binding")
-  "attacher" (list "--default-fstype=ext4" "--worker-threads=100" "--retry-interval-max=30s")
+  "attacher" (list "--default-fstype=ext4" "--worker-threads=100")
   "resizer" (list "--handle-volume-inuse-error=false") }}
 {{ include "voldrain.serviceAccount" $component }}
 ---
@@ -34,6 +34,7 @@ apiVersion: apps/v1
 kind: Deployment
 {{ include "voldrain.metadata" $component }}
 spec:
+  replicas: {{ int .Values.csiController.replicaCount }}
   selector:
     matchLabels: {{- include "voldrain.labels" $component | nindent 6 }}
   template:
@@ -42,8 +43,17 @@ spec:
     spec:
       {{- include "voldrain.podBasics" (append $component .Values.hostNetwork) | nindent 6 }}
       priorityClassName: system-cluster-critical
-      nodeSelector: {{ toJson .Values.operator.nodeSelector }}
-      tolerations: {{ toJson .Values.operator.tolerations }}
+      nodeSelector: {{ .Values.csiController.nodeSelector | default .Values.operator.nodeSelector | toJson }}
+      tolerations: {{ .Values.csiController.tolerations | default .Values.operator.tolerations | toJson }}
+      # Unlike an anti-affinity, this also schedules every pod if only one node is eligible.
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: DoNotSchedule
+          nodeTaintsPolicy: Honor
+          matchLabelKeys: [pod-template-hash]
+          labelSelector:
+            matchLabels: {{- include "voldrain.labels" $component | nindent 14 }}
       {{- if not .Values.external.endpoints }}
       initContainers: {{- include "voldrain.credentialsContainer" (list . "voldrain.unprivileged") | nindent 8 }}
       {{- end }}
@@ -70,7 +80,7 @@ spec:
           image: {{ get $.Values.sidecars $name }}
           imagePullPolicy: {{ $.Values.image.pullPolicy }}
           {{- include "voldrain.unprivileged" $ | nindent 10 }}
-          args: {{ concat (list "--csi-address=/socket/csi.sock" "--leader-election" "--timeout=30s" "--kube-api-qps=200" "--kube-api-burst=400") $arguments | toJson }}
+          args: {{ concat (list "--csi-address=/socket/csi.sock" "--leader-election" "--timeout=60s" "--retry-interval-max=30s" "--kube-api-qps=200" "--kube-api-burst=400") $arguments | toJson }}
           env:
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

@@ -6,12 +6,21 @@ replication_listen = "{{ .Values.listenAddress }}:7422"
 nvme_listen = "{{ .Values.listenAddress }}:4420"
 metrics_listen = "{{ .Values.listenAddress }}:7423"
 trusted_networks = {{ toJson .Values.hosts.trustedNetworks }}
+{{- with .Values.storage.disks }}
+disks = {{ toJson . }}
+{{- end }}
 {{ .Values.storage.configuration }}
 {{- end }}
 
 {{- if not .Values.external.endpoints }}
 {{- if not (or .Values.hosts.authentication .Values.hosts.trustedNetworks) }}
 {{- fail "hosts.authentication is false, so hosts.trustedNetworks must list the networks of the machines" }}
+{{- end }}
+{{- $disksDirectory := clean .Values.storage.disksDirectory }}
+{{- range .Values.storage.disks }}
+{{- if not (hasPrefix (print $disksDirectory "/") (clean .)) }}
+{{- fail (printf "storage.disks has %q, which is not below storage.disksDirectory %q" . $disksDirectory) }}
+{{- end }}
 {{- end }}
 {{- $component := list . "storage" }}
 {{ include "voldrain.serviceAccount" $component }}
@@ -69,6 +78,9 @@ spec:
             - -ec
             - >-
               read -r domain </tls/failure-domain;
+              {{- with .Values.storage.networks }}
+              HOST_IP=$(voldrain-kubernetes find-address{{ range . }} {{ squote . }}{{ end }});
+              {{- end }}
               exec voldrain node run --config-file /configuration/node.toml
               --name "$NODE_NAME" --advertise-address "$HOST_IP" --failure-domain "$domain"
           env:
@@ -84,6 +96,10 @@ spec:
           resources: {{ toJson .Values.storage.resources }}
           volumeMounts:
             - {name: data, mountPath: /data}
+            {{- if .Values.storage.disks }}
+            # At the machine's path, so that `voldrain get disks` names each disk as its operator does.
+            - {name: disks, mountPath: {{ quote $disksDirectory }}, mountPropagation: HostToContainer}
+            {{- end }}
             - {name: tls, mountPath: /tls, readOnly: true}
             - {name: configuration, mountPath: /configuration}
         {{- if .Values.peerRoutes.storage }}
@@ -102,6 +118,10 @@ spec:
       volumes:
         - name: data
           hostPath: {path: {{ .Values.storage.dataDirectory | quote }}, type: Directory}
+        {{- if .Values.storage.disks }}
+        - name: disks
+          hostPath: {path: {{ quote $disksDirectory }}, type: Directory}
+        {{- end }}
         # On the machine, so that a node starts while the operator is down.
         - name: tls
           hostPath: {path: /var/lib/voldrain/node-tls, type: DirectoryOrCreate}
