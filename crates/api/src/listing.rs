@@ -24,6 +24,8 @@ pub struct VolumeQuery {
     /// Is attached to this host NQN.
     pub host: Option<String>,
     pub health: Option<VolumeHealth>,
+    /// Belongs to this identity.
+    pub owner: Option<String>,
     /// Starts after this name.
     pub after: Option<String>,
     pub limit: Option<usize>,

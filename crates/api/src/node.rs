@@ -136,6 +136,16 @@ pub struct LabelRequest {
     pub reason: Option<String>,
 }
 
+/// The parameters of `POST /v1/uncordon`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UncordonQuery {
+    /// Also removes a label that another identity has added.
+    #[serde(default)]
+    pub force: bool,
+}
+
 /// `POST /v1/evacuate`: rebuild all replicas of the nodes elsewhere. Answered with the nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

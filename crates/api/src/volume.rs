@@ -65,6 +65,12 @@ pub struct Volume {
     pub target_node: String,
     pub replicas: Vec<Replica>,
     pub attachments: Vec<Attachment>,
+    /// The identity that has created it, or that an admin has set. Omitted for a volume from before release 0.5.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
+    /// Its PersistentVolumeClaim, as `NAMESPACE/NAME`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<String>,
     /// Several hosts may be attached at once.
     #[serde(default)]
     pub shared: bool,
@@ -153,6 +159,13 @@ pub struct VolumeSpec {
     /// Host NQNs to attach. Other attachments are kept, so a second host is `unsafe` unless the volume is shared.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<String>,
+    /// An identity, such as `volumes/billing`. Only an admin may name another. Default: the caller, or the existing
+    /// volume's value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
+    /// Its PersistentVolumeClaim, as `NAMESPACE/NAME`, which labels its metrics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<String>,
     /// The controller sets it from the call and the caller's role.
     #[serde(skip)]
     pub update_scope: UpdateScope,
@@ -215,6 +228,12 @@ pub struct GrowRequest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetVolumeRequest {
+    /// An identity, such as `volumes/billing`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
+    /// Its PersistentVolumeClaim, as `NAMESPACE/NAME`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<String>,
     /// The number of full replicas. The volume's `replica_count` follows once that many are in sync.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<u8>,

@@ -19,7 +19,8 @@ provision_claim() {
     local claim=$1 class volume
     class=$(kubectl get storageclass "$(jq -r .spec.storageClassName <<<"$claim")" -o json) || return
     volume=$(jq --argjson class "$class" --argjson bytes "$(jq -r .spec.resources.requests.storage <<<"$claim" | numfmt --from=iec-i)" \
-        "$CAPABILITY_FILTER"'{name: "pvc-\(.metadata.uid)", parameters: $class.parameters, capacity_range: {required_bytes: $bytes},
+        "$CAPABILITY_FILTER"'{name: "pvc-\(.metadata.uid)", parameters: ($class.parameters + {"csi.storage.k8s.io/pvc/name": .metadata.name,
+        "csi.storage.k8s.io/pvc/namespace": .metadata.namespace}), capacity_range: {required_bytes: $bytes},
         volume_capabilities: [.spec | capability($class.parameters["csi.storage.k8s.io/fstype"])]}' <<<"$claim" | call_driver CreateVolume) || return
     jq --argjson class "$class" --argjson volume "$volume" '{apiVersion: "v1", kind: "PersistentVolume", metadata: {name: "pvc-\(.metadata.uid)"},
         spec: ((.spec | {accessModes, volumeMode, storageClassName}) + {capacity: .spec.resources.requests, claimRef: (.metadata | {name, namespace, uid}),

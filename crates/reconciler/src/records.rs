@@ -46,9 +46,18 @@ pub struct ClusterRecord {
     pub is_balancing_replicas: bool,
     /// The nodes that were not schedulable when the balancing was requested, and that it does not wait for.
     pub unbalanced_nodes: Vec<NodeId>,
+    /// By owner.
+    pub quotas: BTreeMap<String, Quota>,
     /// The version of all fields but the counters and `history`.
     pub settings_revision: StoreRevision,
     pub history: StoreHistory,
+}
+
+/// What the volumes of one owner may add up to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Quota {
+    pub max_volume_count: Option<u64>,
+    pub max_size_bytes: Option<u64>,
 }
 
 impl ClusterRecord {
@@ -237,6 +246,10 @@ impl HostRecord {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredVolume {
     pub record: Arc<VolumeRecord>,
+    /// An identity. `None` if a release before 0.5.0 has written the record.
+    pub owner: Option<String>,
+    /// Its PersistentVolumeClaim, as `NAMESPACE/NAME`.
+    pub claim: Option<String>,
     /// Former targets, which are not drained until the current epoch is observed serving.
     pub previous_targets: Vec<NodeId>,
     pub replica_move: Option<ReplicaMove>,
@@ -288,6 +301,8 @@ impl StoredVolume {
     pub fn new(record: VolumeRecord) -> Self {
         Self {
             record: Arc::new(record),
+            owner: None,
+            claim: None,
             previous_targets: Vec::new(),
             replica_move: None,
             pending_redundancy: None,

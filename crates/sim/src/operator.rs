@@ -29,6 +29,8 @@ pub struct VolumeShape {
 impl VolumeShape {
     pub(crate) fn build_spec(&self, index: usize, settings: &crate::Settings) -> api::VolumeSpec {
         api::VolumeSpec {
+            owner: None,
+            claim: None,
             update_scope: Default::default(),
             name: get_volume_name(index),
             size: api::Size(VOLUME_BYTES),

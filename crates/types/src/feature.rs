@@ -7,6 +7,8 @@ pub enum Feature {
     Demotion,
     /// Its replicas keep the block versions of snapshots.
     Snapshots,
+    /// An admin has restricted what an identity may do, which an older controller would forget.
+    AccessControl,
 }
 
 /// The level of this release.
@@ -18,7 +20,7 @@ pub const MIN_FEATURE_LEVEL: u32 = 2;
 impl Feature {
     pub const fn get_level(self) -> u32 {
         match self {
-            Self::Demotion | Self::Snapshots => 3,
+            Self::AccessControl | Self::Demotion | Self::Snapshots => 3,
         }
     }
 }

@@ -82,6 +82,8 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
         let fields = [
             ("Name", volume.name),
             ("UUID", volume.uuid.to_string()),
+            ("Owner", format_list(&volume.owner)),
+            ("Claim", format_list(&volume.claim)),
             (
                 "Size",
                 format!("{} in {}-byte blocks", format_size(volume.size_bytes), volume.logical_block_size),

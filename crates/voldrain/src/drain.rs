@@ -74,6 +74,9 @@ pub enum DrainCommand {
     Uncordon {
         #[command(flatten)]
         selection: LabelledNodes,
+        /// Also remove the label if another identity has added it
+        #[arg(long)]
+        force: bool,
         /// Then wait until the nodes are online and all their replicas are in sync
         #[arg(long)]
         wait: bool,
@@ -97,10 +100,13 @@ impl DrainCommand {
                 let nodes = nodes.resolve_names(&client).await?;
                 context.output.print_rows(&client.cordon(&LabelRequest { nodes, label, reason }).await?)
             }
-            Self::Uncordon { selection: LabelledNodes { nodes, label }, wait, timeout } => {
+            Self::Uncordon { selection: LabelledNodes { nodes, label }, force, wait, timeout } => {
                 let request =
                     LabelRequest { nodes: nodes.resolve_names(&client).await?, label, reason: None };
-                let mut nodes = client.uncordon(&request).await?;
+                let mut nodes = match force {
+                    true => client.force_uncordon(&request).await?,
+                    false => client.uncordon(&request).await?,
+                };
                 nodes.iter().for_each(print_remaining_labels);
                 if wait {
                     let condition = Condition::NodesInSync { nodes: request.nodes.clone() };

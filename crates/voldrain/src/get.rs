@@ -76,6 +76,9 @@ pub enum GetCommand {
         /// creating, healthy, degraded or unavailable
         #[arg(long, conflicts_with = "names")]
         health: Option<VolumeHealth>,
+        /// Belongs to this identity
+        #[arg(long, value_name = "IDENTITY", conflicts_with = "names")]
+        owner: Option<String>,
     },
     /// Snapshots by volume, oldest first
     #[command(alias = "snapshot")]
@@ -109,6 +112,9 @@ pub enum GetCommand {
     },
     /// Used, allocated and placeable bytes of the cluster, its failure domains and its nodes
     Capacity,
+    /// The volumes of each owner, and its quota
+    #[command(alias = "quota")]
+    Quotas,
     /// Hosts by NQN, with their paths
     #[command(alias = "host")]
     Hosts(ListOptions),
@@ -172,8 +178,9 @@ impl GetCommand {
                 };
                 options.print_listing(output, list_rows).await
             }
-            Self::Volumes { options, search, node, target_node, host, health } => {
-                let query = VolumeQuery { search, node, target_node, host, health, ..VolumeQuery::default() };
+            Self::Volumes { options, search, node, target_node, host, health, owner } => {
+                let query =
+                    VolumeQuery { search, node, target_node, host, health, owner, ..VolumeQuery::default() };
                 let list_rows = async || match &options.names[..] {
                     [] => client.list_volumes(&query).await,
                     names => look_up_each(names, |name| client.get_volume(name)).await,
@@ -241,6 +248,7 @@ impl GetCommand {
                 };
                 options.print_listing::<Orphan>(output, list_rows).await
             }
+            Self::Quotas => output.print_rows(&client.list_quotas().await?),
             Self::Capacity => output.print_rows(&client.list_capacities().await?),
             Self::Controllers => output.print_rows(&list_controllers(&client).await),
         }

@@ -21,6 +21,7 @@ mod moves;
 mod node_maintenance;
 mod node_selection;
 mod output;
+mod ownership;
 mod placement;
 mod recover;
 mod replace;

@@ -51,7 +51,7 @@ pub enum VolumeCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Change the settings of a volume
+    /// Change the settings or the owner of a volume, or a quota
     #[command(subcommand)]
     Set(SetCommand),
     /// Give a host access to a volume. Exits with 3 if it has another host and is not shared
@@ -118,10 +118,12 @@ pub enum CreateCommand {
 
 #[derive(clap::Subcommand)]
 pub enum SetCommand {
+    #[command(flatten)]
+    Ownership(crate::ownership::OwnershipCommand),
     /// Change the settings of a volume while it is in use
     #[command(
         after_help = "Examples:\n  voldrain set volume db-1 --shared\n  voldrain set volume db-1 --max-iops 5000 --max-bandwidth 200MiB",
- group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "demotion", "max_iops", "max_bandwidth"]).required(true).multiple(true)
+ group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "demotion", "max_iops", "max_bandwidth", "claim"]).required(true).multiple(true)
     )]
     Volume {
         name: String,
@@ -137,6 +139,9 @@ pub enum SetCommand {
         /// Whether writes may be acknowledged without one late replica. It needs a third replica to have an effect
         #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
         demotion: Option<bool>,
+        /// Its PersistentVolumeClaim, which labels its metrics
+        #[arg(long, value_name = "NAMESPACE/NAME")]
+        claim: Option<String>,
         #[command(flatten)]
         limits: LimitArguments,
         #[command(flatten)]
@@ -183,6 +188,9 @@ pub struct SpecArguments {
     /// Let writes be acknowledged without one late replica
     #[arg(long)]
     demotion: bool,
+    /// The identity that may use it besides the admins, such as volumes/billing [default: the caller]
+    #[arg(long, value_name = "IDENTITY")]
+    owner: Option<String>,
     /// Also attach this host. May be repeated with --shared
     #[arg(long = "host", value_name = "NQN")]
     hosts: Vec<String>,
@@ -204,6 +212,8 @@ impl From<SpecArguments> for VolumeSpec {
             max_iops: arguments.limits.max_iops,
             max_bandwidth: arguments.limits.max_bandwidth,
             hosts: arguments.hosts,
+            owner: arguments.owner,
+            claim: None,
         }
     }
 }
@@ -239,7 +249,9 @@ impl VolumeCommand {
                 wait_until_ready(client, &wait, vec![volume.clone()]).await?;
                 context.output.print_row(&client.get_volume(&volume).await?)
             }
+            Self::Set(SetCommand::Ownership(command)) => command.run(context, client).await,
             Self::Set(SetCommand::Volume {
+                claim,
                 name,
                 replicas,
                 min_copies,
@@ -251,7 +263,16 @@ impl VolumeCommand {
                 client
                     .set_volume(
                         &name,
-                        &SetVolumeRequest { replicas, min_copies, shared, demotion, max_iops, max_bandwidth },
+                        &SetVolumeRequest {
+                            owner: None,
+                            claim,
+                            replicas,
+                            min_copies,
+                            shared,
+                            demotion,
+                            max_iops,
+                            max_bandwidth,
+                        },
                     )
                     .await?;
                 if replicas.or(min_copies).is_some() {

@@ -232,6 +232,20 @@ impl Client {
         self.post_json(&["uncordon"], request).await
     }
 
+    /// Like `uncordon`, also for a label that another identity has added.
+    pub async fn force_uncordon(&self, request: &LabelRequest) -> Result<Vec<Node>> {
+        let query = UncordonQuery { force: true };
+        self.call_route(Method::POST, &["uncordon"], |builder| builder.query(&query).json(request)).await
+    }
+
+    pub async fn list_quotas(&self) -> Result<Vec<Quota>> {
+        self.get_json(&["quotas"], NO_QUERY).await
+    }
+
+    pub async fn set_quota(&self, request: &QuotaRequest) -> Result<Quota> {
+        self.call_route(Method::PUT, &["quota"], |builder| builder.json(request)).await
+    }
+
     pub async fn drain(&self, request: &DrainRequest) -> Result<Vec<Drain>> {
         self.post_json(&["drains"], request).await
     }

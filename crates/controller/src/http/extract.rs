@@ -110,6 +110,13 @@ impl LeaderAccess {
         Ok(Json(self.leader.read_state(read).await?))
     }
 
+    /// Refuses a caller that may not use the volume `name`. A route needs it before any effect other than a command
+    /// on that volume, which the reconciler checks itself.
+    pub async fn check_volume_owner(&self, name: &str) -> Result<(), ApiError> {
+        let (actor, name) = (self.caller.to_string(), name.to_owned());
+        self.leader.read_state(move |state| state.reconciler.check_volume_owner(&actor, &name)).await
+    }
+
     pub async fn execute_command(&self, command: Command) -> Result<Reply, ApiError> {
         // The duration of a comparison follows the volume's size.
         let has_timeout = !matches!(command, Command::Verify { .. });

@@ -10,6 +10,7 @@ mod metrics;
 mod nodes;
 mod paging;
 mod placement;
+mod quotas;
 mod reports;
 mod snapshots;
 mod transfers;
@@ -74,6 +75,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
         .merge(transfers::build_router())
         .merge(snapshots::build_router())
         .merge(placement::build_router())
+        .merge(quotas::build_router())
         .merge(activity::build_router())
         .merge(reports::build_router())
         .merge(metrics::build_router())

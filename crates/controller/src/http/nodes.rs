@@ -70,9 +70,17 @@ async fn cordon_nodes(access: LeaderAccess, Body(request): Body<LabelRequest>) -
 }
 
 /// Remove a cordon or drain label
-#[utoipa::path(post, path = "/v1/uncordon", tag = "nodes", request_body = LabelRequest,
+#[utoipa::path(post, path = "/v1/uncordon", tag = "nodes", params(UncordonQuery), request_body = LabelRequest,
     responses((status = OK, body = Vec<Node>)))]
-async fn uncordon_nodes(access: LeaderAccess, Body(request): Body<LabelRequest>) -> HttpResult<Vec<Node>> {
+async fn uncordon_nodes(
+    access: LeaderAccess,
+    Parameters(query): Parameters<UncordonQuery>,
+    Body(request): Body<LabelRequest>,
+) -> HttpResult<Vec<Node>> {
+    if !query.force {
+        let (actor, request) = (access.caller.to_string(), request.clone());
+        access.leader.read_state(move |state| state.reconciler.check_label_owner(&actor, &request)).await?;
+    }
     respond_to_command!(access, Command::Uncordon(request), Nodes)
 }
 

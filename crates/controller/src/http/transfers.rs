@@ -22,6 +22,7 @@ async fn start_transfer(
     Name(name): Name,
     Body(StartTransferRequest { kind, secret }): Body<StartTransferRequest>,
 ) -> HttpResult<Volume> {
+    access.check_volume_owner(&name).await?;
     let volume_name = name.clone();
     let find_host_nqn = move |state: &crate::leader::LeaderState| {
         let volume = state.reconciler.get_volume(&volume_name)?;

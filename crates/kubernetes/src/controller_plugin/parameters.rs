@@ -23,7 +23,10 @@ fn parse_value<T: FromStr<Err: std::fmt::Display>>(key: &str, value: &str) -> Re
 
 /// Returns a specification with only the fields that `parameters` set.
 pub fn parse_parameters(parameters: &BTreeMap<String, String>) -> Result<VolumeSpec, Status> {
-    let mut spec = VolumeSpec::default();
+    let [namespace, name] =
+        ["namespace", "name"].map(|key| parameters.get(&format!("{RESERVED_PREFIX}pvc/{key}")));
+    let claim = namespace.zip(name).map(|(namespace, name)| format!("{namespace}/{name}"));
+    let mut spec = VolumeSpec { claim, ..VolumeSpec::default() };
     for (key, value) in parameters.iter().filter(|(key, _)| !key.starts_with(RESERVED_PREFIX)) {
         match key.as_str() {
             "replicas" => spec.replicas = Some(parse_value(key, value)?),
@@ -117,6 +120,9 @@ mod tests {
         let parse = |key: &str, value: &str| parse_parameters(&[(key.to_owned(), value.to_owned())].into());
         assert_eq!(parse("replicas", "2").unwrap().replicas, Some(2));
         assert_eq!(parse("csi.storage.k8s.io/pvc/name", "db").unwrap(), VolumeSpec::default());
+        let claim = [("namespace", "shop"), ("name", "db")];
+        let claim = claim.map(|(key, value)| (format!("csi.storage.k8s.io/pvc/{key}"), value.to_owned()));
+        assert_eq!(parse_parameters(&claim.into()).unwrap().claim.unwrap(), "shop/db");
         assert_eq!(parse("maxIops", "5000").unwrap().max_iops, Some(5000));
         assert_eq!(parse("maxBandwidth", "200Mi").unwrap().max_bandwidth, Some(Size(200 << 20)));
         assert!(parse("replica", "2").unwrap_err().message().contains("\"replica\""));

@@ -13,6 +13,7 @@ use voldrain_types::{
 
 use super::guards::check_host_confirmed;
 use super::hosts::{check_free_nsids, check_host_count, register_host};
+use super::ownership::{check_quotas, has_ownership, prepare_owner_changes, update_ownership};
 use super::rate_limits::{describe_rate_limits, merge_rate_limits};
 use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};
@@ -56,6 +57,7 @@ pub fn apply_volumes(
     request: &ApplyRequest,
 ) -> Result<Accepted, ApiError> {
     check_limit("the number of volumes", request.volumes.len(), limits::MAX_VOLUMES_PER_REQUEST)?;
+    check_quotas(cluster, actor, &request.volumes)?;
     let mut claims = Claims::default();
     let steps: Result<Vec<_>, ApiError> = (request.volumes.iter())
         .map(|spec| {
@@ -95,6 +97,7 @@ pub fn apply_volumes(
             ApiError::new(ErrorKind::Conflict, format!("cannot allow demotion: {reason}"))
         })?;
     }
+    prepare_owner_changes(cluster, request)?;
     // A host's volumes share transactions, so its paths are announced a few times only.
     steps.sort_by_key(|(spec, _)| spec.hosts.first());
 
@@ -129,6 +132,7 @@ fn has_settings(stored: &StoredVolume, spec: &VolumeSpec) -> bool {
     spec.demotion.is_none_or(|demotion| demotion == stored.is_demotion_requested())
         && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
         && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
+        && has_ownership(stored, spec)
 }
 
 fn is_satisfied(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -> bool {
@@ -145,7 +149,7 @@ fn check_update_scope(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -
             "it exists with another size, other hosts or other settings",
         )),
         UpdateScope::SizeAndHosts if !has_settings(&cluster.volumes[&id].stored, spec) => {
-            let message = "only an admin may change `shared`, `demotion`, `max_iops` or `max_bandwidth` of a volume that exists";
+            let message = "only an admin may change `owner`, `claim`, `shared`, `demotion`, `max_iops` or `max_bandwidth` of a volume that exists";
             Err(ApiError::new(ErrorKind::PermissionDenied, message))
         }
         UpdateScope::Nothing | UpdateScope::SizeAndHosts | UpdateScope::Everything => Ok(()),
@@ -381,6 +385,9 @@ fn create_volume(
     cluster.update_volume_intent(id, Priority::Command, |stored| {
         (stored.verified_at_ms, stored.has_strong_checksums) = (time_ms, true)
     });
+    cluster.update_volume_intent(id, Priority::Command, |stored| {
+        stored.owner = spec.owner.clone().or_else(|| Some(actor.to_owned()))
+    });
     let message = format!("created with size {} and {} replicas", ByteSize(spec.size.0), locations.len());
     cluster.log_event("create", Some(actor), None, Some(id), message);
     id
@@ -388,6 +395,7 @@ fn create_volume(
 
 /// Brings the size, settings and attachments of a volume up to `spec`.
 fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &VolumeSpec) {
+    update_ownership(cluster, actor, id, spec);
     let volume = &cluster.volumes[&id];
     let is_growth = volume.get_record().size_bytes < spec.size.0;
     let lacks_space =

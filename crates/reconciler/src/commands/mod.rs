@@ -4,6 +4,7 @@ mod apply;
 mod guards;
 mod hosts;
 mod nodes;
+pub(crate) mod ownership;
 mod rate_limits;
 mod recover;
 mod replicas;
@@ -80,6 +81,7 @@ pub enum Command {
         volume: String,
         name: String,
     },
+    SetQuota(api::QuotaRequest),
     SetHostSecret(api::HostSecretRequest),
     /// With `force`, also if it has a secret.
     DeleteHost {
@@ -142,6 +144,7 @@ impl Command {
             self,
             Self::DeleteVolume { .. }
                 | Self::SetBackground(_)
+                | Self::SetQuota(_)
                 | Self::DeleteHost { .. }
                 | Self::Cordon(_)
                 | Self::Uncordon(_)
@@ -160,6 +163,7 @@ pub enum Reply {
     Verified(api::Verification),
     Snapshot(api::Snapshot),
     Host(api::Host),
+    Quota(api::Quota),
     Nodes(Vec<api::Node>),
     Drains(Vec<api::Drain>),
     Plan(api::DrainPlan),
@@ -267,6 +271,7 @@ impl Reconciler {
             return Err(ApiError::new(ErrorKind::Unsafe, message));
         }
         check_records_confirmed(cluster, &self.recovery, &command)?;
+        ownership::check_ownership(cluster, actor, &command)?;
         // The reports since the last periodic check may have ended the wait.
         advance_cold_start(cluster, &self.rollouts.measurements);
         check_records_witnessed(cluster, &command)?;
@@ -310,6 +315,7 @@ impl Reconciler {
                 replicas::set_background_paused(cluster, actor, request.paused);
                 Ok(Accepted::with_reply(Reply::Background(self.get_background())))
             }
+            Command::SetQuota(request) => ownership::set_quota(cluster, actor, request),
             Command::SetHostSecret(request) => set_host_secret(cluster, &self.host_access, actor, request),
             Command::DeleteHost { host_nqn, force } => {
                 delete_host(cluster, &mut self.host_access, actor, &host_nqn, force)

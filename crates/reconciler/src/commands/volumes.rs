@@ -91,6 +91,7 @@ pub fn set_volume(
     }
     let accepted = apply_to_existing(cluster, actor, id, |spec| {
         spec.demotion = request.demotion;
+        (spec.owner, spec.claim) = (request.owner.clone(), request.claim.clone());
         (spec.shared, spec.max_iops, spec.max_bandwidth) =
             (request.shared, request.max_iops, request.max_bandwidth);
     })?;

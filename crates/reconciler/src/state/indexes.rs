@@ -120,6 +120,7 @@ impl ClusterState {
             self.index.0.unconfirmed_volumes.insert(record.id);
         }
         self.adjust_counters(&record, volume.health, volume.load_iops, ADD);
+        set_membership(&mut self.index.0.unowned_volumes, record.id, volume.stored.owner.is_none());
         self.volumes.0.insert(record.id, Box::new(volume));
         self.index_placement(&record);
         self.work.mark_dirty(record.id);
@@ -129,6 +130,7 @@ impl ClusterState {
         let record = volume.get_record();
         self.index.0.volume_names.remove(&record.name);
         self.index.0.unconfirmed_volumes.remove(&record.id);
+        self.index.0.unowned_volumes.remove(&record.id);
         self.adjust_counters(record, volume.health, volume.load_iops, SUBTRACT);
         self.unindex_placement(record, None);
     }
@@ -259,6 +261,7 @@ impl ClusterState {
         for (&id, volume) in self.volumes.iter() {
             let record = volume.get_record();
             assert_eq!(self.index.volume_names.get(&record.name), Some(&id));
+            assert_eq!(self.index.unowned_volumes.contains(&id), volume.stored.owner.is_none());
             count_volume(&mut expected.volume_counts, record, volume.health, ADD);
             set_membership(
                 &mut expected.unplanned_moves,

@@ -9,6 +9,7 @@ use voldrain_types::{
 
 use super::ClusterState;
 use super::indexes::rename;
+use super::indexes::set_membership;
 use super::volume::Volume;
 use super::writes::Priority;
 use crate::{DeletedId, HostRecord, NodeRecord, RecordKey, RolloutRecord, StoredVolume};
@@ -248,6 +249,8 @@ impl ClusterState {
         change: impl FnOnce(&mut StoredVolume),
     ) {
         change(&mut self.get_volume_mut(id).stored);
+        let is_unowned = self.volumes[&id].stored.owner.is_none();
+        set_membership(&mut self.index.0.unowned_volumes, id, is_unowned);
         self.writes.enqueue(RecordKey::Volume(id), priority);
         self.work.mark_dirty(id);
     }

@@ -16,6 +16,7 @@ mod idle_associations;
 mod listings;
 mod moves;
 mod overload;
+mod ownership;
 mod packaging;
 mod patch_night;
 mod peer_routes;

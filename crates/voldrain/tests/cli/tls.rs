@@ -9,7 +9,7 @@ use voldrain_api::{Client, ClientConfig, TlsFiles};
 use crate::harness::{TIMEOUT, Workspace, select_field, wait_until};
 
 /// Writes a client configuration that presents the credentials in `tls_directory`.
-fn write_client_config(workspace: &Workspace, name: &str, tls_directory: &str) {
+pub fn write_client_config(workspace: &Workspace, name: &str, tls_directory: &str) {
     let tls = Some(TlsFiles::in_directory(Path::new(tls_directory)));
     let config = ClientConfig { tls, ..workspace.open_cluster().get_client_config() };
     workspace.write_file(name, toml::to_string(&config).unwrap());

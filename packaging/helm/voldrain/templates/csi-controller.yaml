@@ -19,7 +19,7 @@
 {{- $component := list . "csi-controller" }}
 {{- $configuration := append $component (dict "client.toml" (include "voldrain.clientConfiguration" .)) }}
 {{- $sidecarArguments := dict
-  "provisioner" (list "--default-fstype=ext4" "--enable-capacity" "--capacity-ownerref-level=2" "--capacity-for-immediate-binding")
+  "provisioner" (list "--default-fstype=ext4" "--extra-create-metadata" "--enable-capacity" "--capacity-ownerref-level=2" "--capacity-for-immediate-binding")
   "attacher" (list "--default-fstype=ext4" "--worker-threads=100")
   "resizer" (list "--handle-volume-inuse-error=false") }}
 {{ include "voldrain.serviceAccount" $component }}

@@ -143,7 +143,7 @@ impl Guard {
             tracing::info!(node = name, "evacuating a machine that is about to be deleted");
         } else if !is_leaving && has_label {
             voldrain.evacuate(&evacuate_request).await?;
-            voldrain.uncordon(&label_request).await?;
+            voldrain.force_uncordon(&label_request).await?;
         }
         Ok(())
     }

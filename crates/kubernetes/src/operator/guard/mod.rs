@@ -265,7 +265,7 @@ impl Guard {
                         label: format!("{DRAIN_LABEL_PREFIX}{id}"),
                         reason: None,
                     };
-                    match self.operator.voldrain.uncordon(&request).await {
+                    match self.operator.voldrain.force_uncordon(&request).await {
                         // A node that holds only the control store has no labels.
                         Err(error) if error.get_kind() == Some(api::ErrorKind::NotFound) => continue,
                         result => result?,

@@ -20,6 +20,17 @@ define_schema! {
         200 => required_feature_level: u32,
         220 => has_had_snapshots: bool,
         8 => history: StoreHistory,
+        320 => quotas: Vec<QuotaEntry>,
+    }
+
+    entry QuotaEntry for (String, crate::Quota) {
+        1 => owner: String,
+        2 => quota: Quota,
+    }
+
+    message Quota for crate::Quota {
+        1 => max_volume_count: Option<u64>,
+        2 => max_size_bytes: Option<u64>,
     }
 
     message Tombstone for crate::Tombstone {

@@ -8,6 +8,8 @@ use super::host::DetachedHosts;
 define_schema! {
     message StoredVolume for crate::StoredVolume {
         1 => record: VolumeRecord,
+        320 => owner: Option<String>,
+        321 => claim: Option<String>,
         2 => previous_targets: Vec<u32>,
         3 => stale_since: Vec<MemberVersion>,
         20 => replica_move: Option<ReplicaMove>,
