@@ -20,10 +20,9 @@ check_machines() {
 }
 
 # Whether the driver of the CSI controller on the machine $1 answers.
-call_driver_on() (
-    DRIVER_DIRECTORY=$(echo "$RIG/$1"/lib/kubelet/pods/*/volumes/kubernetes.io~empty-dir/socket)
-    call_driver_with GetCapacity '{}'
-)
+call_driver_on() {
+    DRIVER_DIRECTORY=$(echo "$RIG/$1"/lib/kubelet/pods/*/volumes/kubernetes.io~empty-dir/socket) call_driver_with GetCapacity '{}'
+}
 
 check_driver_failover() {
     local nodes
