@@ -1,0 +1,192 @@
+//! Reads and writes the objects of one repository.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
+use uuid::Uuid;
+use voldrain_types::{BackupId, RepositoryConfig};
+
+use crate::connection::{Connection, describe_error, open_connection};
+use crate::envelope::{EnvelopeError, ObjectWriter, decode_object};
+use crate::error::{BackupError, Result};
+use crate::manifest::{Manifest, get_manifest_name, get_volume_prefix, parse_object_number};
+
+/// An empty object, whose envelope shows the repository's format version and key.
+const MARKER_NAME: &str = "voldrain-repository";
+/// Holds 10 million packs, which are 150 TiB of data.
+const MAX_MANIFEST_BYTES: usize = 256 << 20;
+/// What zstd and the envelope may add, besides 1%.
+const MAX_ENVELOPE_BYTES: usize = 1024;
+const MAX_MESSAGE_LENGTH: usize = 600;
+
+#[derive(Clone)]
+pub struct Repository {
+    name: Arc<str>,
+    connection: Arc<Connection>,
+}
+
+impl Repository {
+    /// Reads the files that `config` names, and checks that the repository answers and has that key.
+    pub async fn open(name: &str, config: &RepositoryConfig) -> Result<Self> {
+        let reject_config = |message| BackupError::Config { repository: name.to_owned(), message };
+        let config = config.clone();
+        let result = tokio::task::spawn_blocking(move || open_connection(&config)).await;
+        let connection = result.unwrap_or_else(|error| Err(error.to_string())).map_err(reject_config)?;
+        let repository = Self { name: name.into(), connection: Arc::new(connection) };
+        repository.check_marker().await?;
+        Ok(repository)
+    }
+
+    pub(crate) fn get_backup_id(&self, volume_uuid: Uuid, number: u64) -> BackupId {
+        BackupId { repository: self.name.to_string(), volume_uuid, number }
+    }
+
+    /// Returns whether the marker exists.
+    async fn check_marker(&self) -> Result<bool> {
+        let object = match self.get_object(MARKER_NAME, 0).await {
+            Err(BackupError::MissingObject { .. }) => return Ok(false),
+            result => result?,
+        };
+        match decode_object(self.connection.key.as_ref(), MARKER_NAME, object, 0) {
+            Ok(_) => Ok(true),
+            Err(EnvelopeError::Damaged(cause)) => Err(self.reject_object(MARKER_NAME, cause)),
+            Err(error) => {
+                Err(BackupError::Config { repository: self.name.to_string(), message: error.to_string() })
+            }
+        }
+    }
+
+    /// Binds the repository to its key, so that a node with another key writes nothing.
+    pub(crate) async fn create_marker(&self) -> Result<()> {
+        if self.check_marker().await? {
+            return Ok(());
+        }
+        match self.put_object(MARKER_NAME, self.create_writer(0), PutMode::Create).await {
+            Err(BackupError::Superseded) => self.check_marker().await.map(drop),
+            result => result.map(drop),
+        }
+    }
+
+    fn convert_error(&self, error: object_store::Error) -> BackupError {
+        let redact_secret = |message: String, secret: &String| message.replace(secret, "<redacted>");
+        let message = self.connection.secrets.iter().fold(describe_error(&error), redact_secret);
+        let message = message.chars().filter(|character| !character.is_control()).take(MAX_MESSAGE_LENGTH);
+        let repository = self.name.to_string();
+        match error {
+            object_store::Error::PermissionDenied { .. } | object_store::Error::Unauthenticated { .. } => {
+                let message = format!("the server refuses the credentials: {}", String::from_iter(message));
+                BackupError::Config { repository, message }
+            }
+            _ => BackupError::Access { repository, message: message.collect() },
+        }
+    }
+
+    pub(crate) fn reject_object(&self, name: &str, cause: impl ToString) -> BackupError {
+        let (repository, object) = (self.name.to_string(), name.to_owned());
+        BackupError::DamagedObject { repository, object, cause: cause.to_string() }
+    }
+
+    async fn get_object(&self, name: &str, max_bytes: usize) -> Result<Vec<u8>> {
+        let reply = self.connection.store.get(&Path::from(name)).await.map_err(|error| match error {
+            object_store::Error::NotFound { .. } => {
+                BackupError::MissingObject { repository: self.name.to_string(), object: name.to_owned() }
+            }
+            error => self.convert_error(error),
+        })?;
+        if reply.meta.size > (max_bytes + max_bytes / 100 + MAX_ENVELOPE_BYTES) as u64 {
+            return Err(
+                self.reject_object(name, format!("it has {} bytes, which is too many", reply.meta.size))
+            );
+        }
+        reply.bytes().await.map(Vec::from).map_err(|error| self.convert_error(error))
+    }
+
+    /// Returns the checked and decompressed contents, which may have at most `max_bytes`.
+    pub(crate) async fn read_object(&self, name: &str, max_bytes: usize) -> Result<Bytes> {
+        let object = self.get_object(name, max_bytes).await?;
+        decode_object(self.connection.key.as_ref(), name, object, max_bytes)
+            .map_err(|error| self.reject_object(name, error))
+    }
+
+    pub(crate) fn create_writer(&self, capacity_bytes: usize) -> ObjectWriter {
+        ObjectWriter::new(self.connection.key.as_ref(), capacity_bytes)
+    }
+
+    /// Returns the size of the object.
+    pub(crate) async fn put_object(&self, name: &str, writer: ObjectWriter, mode: PutMode) -> Result<u64> {
+        let object = writer.finish_object(name);
+        let size_bytes = object.len() as u64;
+        match self.connection.store.put_opts(&Path::from(name), object.into(), mode.into()).await {
+            Ok(_) => Ok(size_bytes),
+            Err(object_store::Error::AlreadyExists { .. }) => Err(BackupError::Superseded),
+            Err(error) => Err(self.convert_error(error)),
+        }
+    }
+
+    pub(crate) async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
+        let paths = futures::stream::iter(names).map(|name| Ok(Path::from(name)));
+        let mut results = self.connection.store.delete_stream(paths.boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(self.convert_error(error)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the name and the size of each object in the volume's `directory`.
+    async fn list_objects(&self, volume_uuid: Uuid, directory: &str) -> Result<BTreeMap<String, u64>> {
+        let prefix = Path::from(format!("{}/{directory}", get_volume_prefix(volume_uuid)));
+        let objects = self.connection.store.list(Some(&prefix));
+        let entries = objects.map_ok(|object| (object.location.to_string(), object.size));
+        entries.try_collect().await.map_err(|error| self.convert_error(error))
+    }
+
+    pub(crate) async fn list_packs(&self, volume_uuid: Uuid) -> Result<BTreeMap<String, u64>> {
+        self.list_objects(volume_uuid, "packs").await
+    }
+
+    /// The numbers ascend.
+    pub(crate) async fn list_manifests(&self, volume_uuid: Uuid) -> Result<Vec<u64>> {
+        let objects = self.list_objects(volume_uuid, "manifests").await?;
+        let mut numbers = Vec::from_iter(objects.keys().filter_map(|name| parse_object_number(name)));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub(crate) async fn list_volumes(&self) -> Result<Vec<Uuid>> {
+        let listing = self.connection.store.list_with_delimiter(Some(&Path::from("volumes"))).await;
+        let prefixes = listing.map_err(|error| self.convert_error(error))?.common_prefixes;
+        Ok(prefixes.iter().filter_map(|prefix| prefix.filename()?.parse().ok()).collect())
+    }
+
+    /// Returns `None` if it does not exist.
+    pub(crate) async fn read_manifest(&self, volume_uuid: Uuid, number: u64) -> Result<Option<Manifest>> {
+        let name = get_manifest_name(volume_uuid, number);
+        match self.read_object(&name, MAX_MANIFEST_BYTES).await {
+            Err(BackupError::MissingObject { .. }) => Ok(None),
+            result => Manifest::decode(&result?).map(Some).map_err(|error| self.reject_object(&name, error)),
+        }
+    }
+
+    /// Fails with `Superseded` unless `number` follows the volume's newest manifest.
+    pub(crate) async fn append_manifest(
+        &self,
+        volume_uuid: Uuid,
+        number: u64,
+        manifest: &Manifest,
+    ) -> Result<()> {
+        // A deletion frees a number that is not the newest, so the conditional write alone would admit a late writer.
+        if self.list_manifests(volume_uuid).await?.last().is_some_and(|&newest| newest >= number) {
+            return Err(BackupError::Superseded);
+        }
+        let (name, mut writer) = (get_manifest_name(volume_uuid, number), self.create_writer(0));
+        writer.append_bytes(&manifest.encode());
+        self.put_object(&name, writer, PutMode::Create).await.map(drop)
+    }
+}

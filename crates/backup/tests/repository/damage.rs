@@ -1,0 +1,74 @@
+use std::fs;
+
+use voldrain_backup::{BackupError, Repository};
+use voldrain_types::RepositoryConfig;
+
+use crate::fixture::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changed_truncated_foreign_or_missing_object_is_named() {
+    for is_encrypted in [false, true] {
+        let (fixture, mut volume) = (Fixture::create(is_encrypted).await, Volume::default());
+        volume.write_blocks(0..100);
+        for _ in 0..3 {
+            volume.write_blocks(5..6);
+            fixture.back_up_volume(&mut volume).await;
+        }
+        for paths in ["packs", "manifests"].map(|kind| fixture.list_files(kind)) {
+            let (path, intact) = (&paths[2], fs::read(&paths[2]).unwrap());
+            let mut changed = intact.clone();
+            changed[intact.len() / 2] ^= 1;
+            let truncated = intact[..intact.len() - 1].to_vec();
+            for contents in [changed, truncated, Vec::new(), b"<html>".to_vec(), fs::read(&paths[1]).unwrap()]
+            {
+                fs::write(path, contents).unwrap();
+                let error = fixture.read_backup(3, 0).await.map(drop).unwrap_err();
+                assert!(
+                    matches!(&error, BackupError::DamagedObject { object, .. } if path.ends_with(object)),
+                    "{error}"
+                );
+            }
+            fs::write(path, intact).unwrap();
+        }
+        fs::remove_file(&fixture.list_files("packs")[2]).unwrap();
+        assert!(matches!(fixture.read_backup(3, 0).await, Err(BackupError::MissingObject { .. })));
+        // The next backup does not build on the missing pack.
+        fixture.back_up_volume(&mut volume).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_manifest_is_listed_and_prevents_only_the_garbage_collection() {
+    let (fixture, mut volume) = (Fixture::create(false).await, Volume::default());
+    volume.write_blocks(0..10);
+    fixture.back_up_volume(&mut volume).await;
+    fs::write(&fixture.list_files("manifests")[0], "").unwrap();
+    fixture.back_up_volume(&mut volume).await;
+    let listing = fixture.repository.list_backups(Some("db")).await.unwrap();
+    assert_eq!((listing.backups.len(), listing.damaged_backups[0].0.number), (1, 1));
+    assert!(fixture.repository.list_backups(Some("other")).await.unwrap().backups.is_empty());
+    assert!(fixture.repository.collect_garbage(VOLUME_UUID).await.is_err());
+    assert_eq!(fixture.repository.delete_backup(VOLUME_UUID, 1).await, Ok(true));
+    fixture.repository.collect_garbage(VOLUME_UUID).await.unwrap();
+    assert_eq!(fixture.list_files("packs").len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_key_or_absent_directory_is_refused_at_once() {
+    let fixture = Fixture::create(true).await;
+    fixture.back_up_volume(&mut Volume::default()).await;
+    let get_error = async |config| Repository::open("r", &config).await.err().unwrap().to_string();
+    let config = fixture.config.clone();
+    assert!(
+        get_error(RepositoryConfig { key_file: None, ..config.clone() })
+            .await
+            .contains("key_file is not set")
+    );
+    let url = format!("{}/absent", config.url);
+    assert!(get_error(RepositoryConfig { url, ..config.clone() }).await.contains("does not exist"));
+    for (key, expected) in [("cd".repeat(32), "another key"), ("cd".repeat(31), "64 hexadecimal digits")] {
+        fs::write(config.key_file.as_ref().unwrap(), &key).unwrap();
+        let message = get_error(config.clone()).await;
+        assert!(message.contains(expected) && !message.contains(&key), "{message}");
+    }
+}

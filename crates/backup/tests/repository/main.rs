@@ -1,0 +1,6 @@
+//! Backs a model of a volume up into a directory, and reads it back.
+
+mod damage;
+mod deletion;
+mod fixture;
+mod uploads;
