@@ -80,7 +80,7 @@ impl Default for Config {
             wave_window: Duration::from_millis(150),
             prepare_timeout: Duration::from_secs(2),
             batch_interval: Duration::from_millis(25),
-            max_resyncs_per_node: 64,
+            max_resyncs_per_node: 512,
             upgrade_group_size: 10,
             max_transaction_record_bytes: 512 << 10,
             pacing: PacingConfig::default(),

@@ -109,8 +109,9 @@ pub struct ReplicationConfig {
     pub demotion_delay: Duration,
     /// A write latency above this, and ten times that of another member, is slow.
     pub slow_latency: Duration,
-    /// After lagging for this long, a syncing member is awaited unless it is slow.
-    pub max_lag_duration: Duration,
+    /// How long a member that has caught up and is slower than the others stays syncing. That is the time which the
+    /// controller needs for a verdict on its node: 3 s after the last copy, and 2.4 s of evidence.
+    pub verdict_timeout: Duration,
     /// A disk that reads and writes this much is busy, so its members are not slow whatever their latency.
     pub busy_bytes_per_second: u64,
     /// A disk that has not finished a request after this long hangs.
@@ -126,8 +127,7 @@ pub struct ReplicationConfig {
     pub buffer_bytes: usize,
     /// The block data in one copy, when the shard has no other traffic. Otherwise a quarter of it.
     pub copy_bytes: usize,
-    /// The copies that are being written, when the shard has no other traffic. Otherwise half as many. Twice as
-    /// many are requested ahead, and four times as many of the smaller ones.
+    /// The copies that are being written. At most twice their bytes are requested ahead.
     pub copy_count: usize,
     /// Limits the copies to new replicas of volumes that have all their replicas in sync. Background moves then run at
     /// this rate instead of being deferrable. Off by default, because a high rate delays hosts, and a low one delays
@@ -154,7 +154,7 @@ impl ReplicationConfig {
             commit_delay: Duration::from_secs(1),
             demotion_delay: Duration::from_millis(5),
             slow_latency: Duration::from_millis(50),
-            max_lag_duration: Duration::from_secs(60),
+            verdict_timeout: Duration::from_secs(6),
             busy_bytes_per_second: 48 << 20,
             hung_disk_timeout: Duration::from_secs(5),
             window_entry_count: 512,

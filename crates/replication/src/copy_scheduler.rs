@@ -1,8 +1,8 @@
 //! Decides which replicas copy next, and when their copies reach the disk.
 //!
-//! The receiver limits its own copies, so a returning node is not flooded by hundreds of sources. Enough are
-//! requested ahead to hide the sources' latency. Their replies wait here, and are installed one by one as the
-//! disk's budget allows, which follows the latency of host I/O.
+//! The receiver limits its own copies, so a returning node is not flooded by hundreds of sources. A `CopyWindow`
+//! of them is requested ahead to hide the sources' latency. Their replies wait here, and are installed one by one as
+//! the disk's budget allows, which follows the latency of host I/O.
 //!
 //! The copies that a volume waits for ignore both disks' budgets. Fetches, for which a read waits, also need no slot.
 //!
@@ -17,9 +17,11 @@ use rustc_hash::FxHashMap;
 use voldrain_storage::{LogIndex, Urgency};
 use voldrain_types::{BLOCK_SIZE, DiskKey, ReplicaId, Timestamp, VolumeId};
 
+use crate::ReplicationConfig;
 use crate::block_source::{CopyEnv, CopyOptions};
 use crate::catch_up::{CatchUp, get_copy_urgency, is_additional_replica};
 use crate::context::Context;
+use crate::copy_window::CopyWindow;
 use crate::message::ScanReply;
 use crate::volume::Volume;
 
@@ -32,15 +34,10 @@ const PACED_COPY_BYTES: usize = 64 << 10;
 const MAX_PACING_CREDIT: Duration = Duration::from_millis(50);
 /// No fetch starts while its disk has this many fetches and repairs that are not durable.
 const MAX_UNDURABLE_FETCH_COUNT: usize = 256;
-/// Above this round trip the network is congested, and the requested bytes fall with the square of the ratio.
-const MAX_UNCONGESTED_ROUND_TRIP: Duration = Duration::from_millis(50);
-/// The limits under the worst congestion. A single slot would let one late source delay a repair.
-const MIN_COPY_BYTES: usize = 16 << 10;
-const MIN_REQUEST_COUNT: usize = 4;
+/// Each slot of `ReplicationConfig::copy_count` allows this many requests, however small they are.
+const REQUESTS_PER_INSTALL: usize = 16;
 
 struct Limits {
-    /// The copies that are requested and not installed.
-    request_count: usize,
     /// The copies that are installed and not durable, which a host write can queue behind.
     install_count: usize,
     copy_bytes: usize,
@@ -48,32 +45,28 @@ struct Limits {
 }
 
 impl Limits {
-    fn new(context: &Context, stalled_disks: Vec<DiskKey>) -> Self {
-        let (copy_count, copy_bytes) = (context.config.copy_count, context.config.copy_bytes);
-        let limits = if context.now < context.last_foreground_at + FOREGROUND_WINDOW {
-            Self {
-                request_count: copy_count * 4,
-                install_count: copy_count,
-                copy_bytes: (copy_bytes / 4).max(BLOCK_SIZE),
-                stalled_disks,
-            }
-        } else {
-            Self { request_count: copy_count * 2, install_count: copy_count, copy_bytes, stalled_disks }
-        };
-        limits.reduce_for_round_trip(context.links.round_trips.get_common_peak(context.now))
-    }
-
-    fn reduce_for_round_trip(self, round_trip: Duration) -> Self {
-        let share = MAX_UNCONGESTED_ROUND_TRIP.div_duration_f64(round_trip).min(1.0).powi(2);
-        let total_bytes = ((self.request_count * self.copy_bytes) as f64 * share) as usize;
-        let copy_bytes = (total_bytes / self.request_count).max(MIN_COPY_BYTES).min(self.copy_bytes);
-        let request_count = (total_bytes / copy_bytes).max(MIN_REQUEST_COUNT).min(self.request_count);
-        Self { request_count, copy_bytes, ..self }
+    fn new(context: &Context, window: &CopyWindow, stalled_disks: Vec<DiskKey>) -> Self {
+        let divisor = if context.now < context.last_foreground_at + FOREGROUND_WINDOW { 4 } else { 1 };
+        let copy_bytes = (context.config.copy_bytes / divisor).max(BLOCK_SIZE);
+        Self {
+            install_count: context.config.copy_count,
+            copy_bytes: copy_bytes.min(window.get_max_copy_bytes()),
+            stalled_disks,
+        }
     }
 
     fn is_stalled(&self, disk: DiskKey) -> bool {
         self.stalled_disks.contains(&disk)
     }
+}
+
+/// A copy that is requested and not installed.
+struct RequestedCopy {
+    tag: u64,
+    disk: DiskKey,
+    max_bytes: usize,
+    /// `None` if its latency includes the opening of a link, or has been recorded.
+    sent_at: Option<Timestamp>,
 }
 
 struct ReceivedCopy {
@@ -84,12 +77,12 @@ struct ReceivedCopy {
     is_urgent: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct CopyScheduler {
     /// Volumes that may have something to copy. Repairs and immediate copies come first, then the fewest in-sync
     /// members, then the fewest copies in flight.
     queue: BTreeSet<(usize, usize, VolumeId)>,
-    requested_tags: Vec<(u64, DiskKey)>,
+    requested_copies: Vec<RequestedCopy>,
+    window: CopyWindow,
     /// The volumes with a fetch to request, and the tags of the requested fetches.
     fetching_volumes: BTreeSet<VolumeId>,
     fetch_tags: BTreeSet<u64>,
@@ -119,6 +112,22 @@ fn find_bandwidth_limit(context: &Context, volume: &Volume) -> Option<NonZeroU64
 }
 
 impl CopyScheduler {
+    pub fn new(config: &ReplicationConfig) -> Self {
+        Self {
+            queue: BTreeSet::new(),
+            requested_copies: Vec::new(),
+            window: CopyWindow::new(config),
+            fetching_volumes: BTreeSet::new(),
+            fetch_tags: BTreeSet::new(),
+            received_copies: VecDeque::new(),
+            last_install_at: Timestamp::ZERO,
+            next_paced_request_at: Timestamp::ZERO,
+            has_pending_event: false,
+            undurable_indexes: VecDeque::new(),
+            undurable_repairs: VecDeque::new(),
+        }
+    }
+
     pub fn enqueue(&mut self, context: &Context, volume: &Volume) {
         if volume.catch_up.has_work(context, &volume.replica) && !volume.catch_up.is_blocked() {
             let is_first =
@@ -140,16 +149,24 @@ impl CopyScheduler {
     }
 
     pub fn is_requested(&self, tag: u64) -> bool {
-        self.requested_tags.iter().any(|(requested, _)| *requested == tag) || self.fetch_tags.contains(&tag)
+        self.requested_copies.iter().any(|copy| copy.tag == tag) || self.fetch_tags.contains(&tag)
     }
 
     fn forget_request(&mut self, tag: u64) {
-        self.requested_tags.retain(|(requested, _)| *requested != tag);
+        self.requested_copies.retain(|copy| copy.tag != tag);
         self.fetch_tags.remove(&tag);
     }
 
     fn count_undurable_repairs(&self, context: &Context, disk: DiskKey) -> usize {
         self.undurable_repairs.iter().filter(|(id, _)| context.store.get_disk(*id) == disk).count()
+    }
+
+    /// Measures the latency of the request `tag`, whose source has just supplied blocks.
+    pub fn record_latency(&mut self, context: &Context, tag: u64) {
+        let copy = self.requested_copies.iter_mut().find(|copy| copy.tag == tag);
+        if let Some(sent_at) = copy.and_then(|copy| copy.sent_at.take()) {
+            self.window.record_reply(&context.config, context.now, sent_at);
+        }
     }
 
     /// Takes the reply to the request `tag`. `volume` is `None` if it has been removed since.
@@ -197,7 +214,7 @@ impl CopyScheduler {
         let mut changed_volumes = Vec::new();
         self.has_pending_event = false;
         if self.has_waiting_work() {
-            let limits = Limits::new(context, self.list_stalled_disks(context));
+            let limits = Limits::new(context, &self.window, self.list_stalled_disks(context));
             self.install_copies(context, volumes, &limits, &mut changed_volumes);
             self.request_fetches(context, volumes);
             self.request_copies(context, volumes, &limits, &mut changed_volumes);
@@ -284,25 +301,36 @@ impl CopyScheduler {
         changed_volumes: &mut Vec<VolumeId>,
     ) {
         let mut deferred_keys = Vec::new();
-        while self.requested_tags.iter().filter(|(_, disk)| !limits.is_stalled(*disk)).count()
-            < limits.request_count
+        let max_request_count = REQUESTS_PER_INSTALL * limits.install_count;
+        let window_bytes = self.window.get_size_bytes();
+        let counted_copies = self.requested_copies.iter().filter(|copy| !limits.is_stalled(copy.disk));
+        let mut request_count = counted_copies.clone().count();
+        let mut requested_bytes: usize = counted_copies.map(|copy| copy.max_bytes).sum();
+        while request_count < max_request_count
+            && requested_bytes < window_bytes
             && let Some(key @ (.., id)) = self.queue.pop_first()
         {
             let Some(volume) = volumes.get_mut(&id).filter(|volume| !volume.catch_up.is_blocked()) else {
                 continue;
             };
             let is_paced = find_bandwidth_limit(context, volume).is_some();
-            let copy_bytes =
-                if is_paced { limits.copy_bytes.min(PACED_COPY_BYTES) } else { limits.copy_bytes };
             let (urgency, copy_count) = (get_urgency(context, volume), volume.catch_up.get_copy_count());
+            let copy_bytes = if is_paced {
+                limits.copy_bytes.min(PACED_COPY_BYTES)
+            } else if urgency == Urgency::Normal
+                && volume.catch_up.is_gap_size_unknown(context, &volume.replica)
+            {
+                // Most volumes have missed few writes, so the window holds the first requests of many.
+                self.window.get_min_copy_bytes()
+            } else {
+                limits.copy_bytes
+            };
             let is_at_depth_limit = match urgency {
                 // No budget limits the reads of the source.
                 Urgency::Immediate => copy_count >= limits.install_count,
                 // More requests would hold the slots of volumes that lack a replica.
                 _ if is_paced => copy_count > 0,
-                Urgency::Deferrable => {
-                    copy_count > 0 && self.requested_tags.len() >= limits.request_count / 2
-                }
+                Urgency::Deferrable => copy_count > 0 && requested_bytes >= window_bytes / 2,
                 Urgency::Normal => false,
             };
             let disk = context.store.get_disk(volume.replica.id);
@@ -312,8 +340,8 @@ impl CopyScheduler {
             let can_repair = volume.catch_up.repairs.has_work()
                 && volume.replica.get_state(context).is_some_and(|state| state.gaps.is_empty())
                 && !context.disk_monitors.is_hung(disk)
-                && self.requested_tags.iter().filter(|(_, other)| *other == disk).count()
-                    < 2 * limits.request_count;
+                && self.requested_copies.iter().filter(|copy| copy.disk == disk).count()
+                    < 2 * max_request_count;
             if !volume.catch_up.is_due(context.now)
                 || (limits.is_stalled(disk) && !can_repair)
                 || is_at_depth_limit
@@ -326,7 +354,13 @@ impl CopyScheduler {
             let (catch_up, mut env) = split_volume(context, volume);
             match catch_up.start_copy(&mut env, CopyOptions { max_bytes: copy_bytes, urgency }) {
                 Some(tag) => {
-                    self.requested_tags.push((tag, disk));
+                    let is_link_up =
+                        context.requested_scans[&tag].link.is_some_and(|key| context.links.is_up(key));
+                    let sent_at = is_link_up.then_some(context.now);
+                    self.requested_copies.push(RequestedCopy { tag, disk, max_bytes: copy_bytes, sent_at });
+                    if !limits.is_stalled(disk) {
+                        (request_count, requested_bytes) = (request_count + 1, requested_bytes + copy_bytes);
+                    }
                     self.enqueue(context, volume);
                 }
                 // Each reply queues the volume again.
@@ -337,29 +371,7 @@ impl CopyScheduler {
                 }
             }
         }
+        self.window.has_reached_limit |= requested_bytes >= window_bytes;
         self.queue.extend(deferred_keys);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn requested_bytes_fall_as_the_round_trip_shows_congestion() {
-        let reduce = |milliseconds| {
-            let limits = Limits {
-                request_count: 32,
-                install_count: 8,
-                copy_bytes: 256 << 10,
-                stalled_disks: Vec::new(),
-            };
-            let limits = limits.reduce_for_round_trip(Duration::from_millis(milliseconds));
-            (limits.request_count, limits.copy_bytes >> 10)
-        };
-        assert_eq!(
-            [0, 50, 100, 200, 400, 5000].map(reduce),
-            [(32, 256), (32, 256), (32, 64), (32, 16), (8, 16), (4, 16)]
-        );
     }
 }

@@ -10,6 +10,7 @@ mod config;
 mod context;
 mod conversion;
 mod copy_scheduler;
+mod copy_window;
 mod disk_monitor;
 mod flow;
 mod health_meter;

@@ -118,6 +118,11 @@ impl Links {
         self.peers.get(&node).map(|peer| &peer.disks)
     }
 
+    /// Whether the link is open or opening.
+    pub fn has_link(&self, key: LinkKey) -> bool {
+        self.links.contains_key(&key)
+    }
+
     pub fn is_up(&self, key: LinkKey) -> bool {
         self.links.get(&key).is_some_and(|link| link.state == LinkState::Up)
     }

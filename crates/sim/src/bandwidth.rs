@@ -57,6 +57,16 @@ impl World {
         }
     }
 
+    /// Adds `round_trip` to that between any two machines.
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.environment.network.propagation_delay = round_trip / 2;
+    }
+
+    /// Adds `delay` to each packet from or to a node.
+    pub fn set_machine_delay(&mut self, index: usize, delay: Duration) {
+        self.environment.network.machine_delays.insert(Machine::Node(index), delay);
+    }
+
     /// Limits what a node sends, and likewise what it receives.
     pub fn set_link_bandwidth(&mut self, index: usize, bytes_per_second: u64) {
         let create_direction = |_| InterfaceBandwidth {

@@ -37,6 +37,12 @@ pub fn run_replica_moves(settings: Settings) -> Result<(Coverage, usize), Failur
 }
 
 impl World {
+    /// Stops the balancing, the repair of placements and the scheduled verification.
+    pub fn pause_background_work(&mut self) -> Result<(), Failure> {
+        let request = || Command::SetBackground(api::BackgroundRequest { paused: true });
+        self.run_command(|world| world.submit_command(request())).map(drop)
+    }
+
     /// Returns the source, if the change is a move.
     fn submit_replica_change(&mut self, volume: &api::Volume) -> Option<String> {
         let (random, name) = (&mut self.environment.random, volume.name.clone());

@@ -74,7 +74,7 @@ mod schema {
     }
 }
 
-/// Starts the outbound connections in the order of their requests.
+/// Starts the outbound live links in the order of their requests.
 ///
 /// TLS handshakes run on the thread that sends heartbeats, and at both ends. So each start is followed by a delay
 /// that grows with the lateness of this thread's timers. A peer that does not answer delays no other link.
@@ -90,7 +90,7 @@ pub(super) async fn connect_links(node: Rc<Node>, mut requests: mpsc::UnboundedR
     }
 }
 
-async fn connect_link(node: Rc<Node>, request: ConnectRequest) {
+pub(super) async fn connect_link(node: Rc<Node>, request: ConnectRequest) {
     let ConnectRequest { shard_index, key, attempt_number } = request;
     let result = timeout(HANDSHAKE_TIMEOUT, open_link(&node, key)).await;
     let result = result.unwrap_or_else(|elapsed| Err(std::io::Error::from(elapsed).into()));

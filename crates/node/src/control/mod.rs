@@ -28,6 +28,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{spawn_blocking, spawn_local};
 use uuid::Uuid;
 use voldrain_node_core::{Config, Exit, NodeCore, Output, Save, ShardCommand};
+use voldrain_replication::LinkClass;
 use voldrain_transport::Credentials;
 use voldrain_types::control::{HEARTBEAT_INTERVAL, Peer, SecretKey, Update};
 use voldrain_types::{DemotionVerdict, HostId, NodeId, RunId, Timestamp};
@@ -287,6 +288,10 @@ async fn handle_shard_events(
     spawn_local(links::connect_links(node.clone(), receiver));
     while let Some(event) = events.recv().await {
         match event {
+            // The copy scheduler limits its own links, and a pause of this machine would delay each paced one.
+            ShardEvent::Connect(request) if request.key.class == LinkClass::Bulk => {
+                spawn_local(links::connect_link(node.clone(), request));
+            }
             ShardEvent::Connect(request) => _ = connect_requests.send(request),
             ShardEvent::CloseHostConnection(stream) => {
                 spawn_local(lingering_close::close_connection(stream));

@@ -19,7 +19,7 @@ pub(crate) use self::task::{Task, is_repair_scan};
 use crate::context::Context;
 use crate::message::{ScanReply, ScanRequest, SourceSnapshots};
 use crate::replica::Replica;
-use crate::{LinkClass, Safeguard};
+use crate::{LinkClass, LinkKey, Safeguard};
 
 /// The shard's shared state, and the volume and the replica for which blocks are read.
 pub(crate) struct CopyEnv<'a> {
@@ -131,7 +131,7 @@ impl BlockSource {
                 Some((member, task, task.limit_blocks(member, blocks.clone(), is_corrupt)?))
             });
         let Some((member, task, blocks)) =
-            candidates.min_by_key(|(member, task, _)| self.rank_member(env, *task, member))
+            candidates.min_by_key(|(member, task, _)| Self::rank_member(env, *task, member))
         else {
             self.history.forget_failures();
             return Err(FailedRound { corrupt_block: is_corrupt.then_some(first_block) });
@@ -151,9 +151,10 @@ impl BlockSource {
     }
 
     /// Orders the members that may be asked, best first.
-    fn rank_member(&self, env: &CopyEnv, task: Task, member: &Member) -> impl Ord + use<> {
+    fn rank_member(env: &CopyEnv, task: Task, member: &Member) -> impl Ord + use<> {
         let links = &env.context.links;
         let link = links.get_key(member.node, env.record.id, LinkClass::Live);
+        let bulk_link = LinkKey { class: LinkClass::Bulk, ..link };
         (
             !links.is_peer_online(member.node) || links.has_failed(link),
             task.precedes_delta(member),
@@ -161,7 +162,10 @@ impl BlockSource {
             member.replica == env.replica.id,
             !member.role.is_required(),
             links.is_peer_degraded(member.node, member.disk),
-            self.requests.iter().filter(|request| request.source == member.replica).count(),
+            // The requests of all volumes, so that a late source gets fewer.
+            env.context.requested_scans.values().filter(|scan| scan.link == Some(bulk_link)).count(),
+            // A new link takes four round trips and a handshake.
+            !links.has_link(bulk_link),
             member.node == env.record.target_node,
         )
     }

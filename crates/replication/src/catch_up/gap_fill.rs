@@ -21,6 +21,10 @@ pub(super) struct GapFill {
 }
 
 impl GapFill {
+    pub fn has_stride(&self) -> bool {
+        self.stride.is_some()
+    }
+
     /// Whether its next copy must wait for a reply.
     pub fn is_blocked(&self) -> bool {
         self.stride.is_none() && self.source.get_request_count() > 0
@@ -39,7 +43,11 @@ impl CopyJob for GapFill {
         });
         let Some((after, blocks)) = unrequested else { return CopyStart::Idle };
         let blocks = match self.stride {
-            Some(stride) => stride.limit_blocks(blocks, env.record.size_bytes.div_ceil(BLOCK_SIZE as u64)),
+            Some(stride) => stride.limit_blocks(
+                blocks,
+                options.max_bytes,
+                env.record.size_bytes.div_ceil(BLOCK_SIZE as u64),
+            ),
             None => blocks,
         };
         match self.source.request_blocks(env, Task::FillGap { after, end: state.gap_end }, blocks, options) {
@@ -55,6 +63,9 @@ impl CopyJob for GapFill {
         let stride = self.stride.take();
         let copied = self.source.accept_reply(env, tag, reply)?;
         self.stride = Stride::adapt(stride, &copied.requested_blocks, copied.max_bytes, &copied.result);
-        Some(copied.install(env))
+        let index = copied.install(env);
+        // The density of the next gap is unknown.
+        self.stride.take_if(|_| env.replica.get_state(env.context).is_none_or(|state| state.gaps.is_empty()));
+        Some(index)
     }
 }

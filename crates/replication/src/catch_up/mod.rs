@@ -86,6 +86,13 @@ impl CatchUp {
             || (self.gap_fill.is_blocked() && !self.repairs.has_ready_work())
     }
 
+    /// Whether the next copy is the first into the gaps of `replica`.
+    pub fn is_gap_size_unknown(&self, context: &Context, replica: &Replica) -> bool {
+        !self.gap_fill.has_stride()
+            && !self.repairs.has_work()
+            && replica.get_state(context).is_some_and(|state| !state.gaps.is_empty())
+    }
+
     /// Whether several rounds over all members have made no progress.
     pub fn has_no_source(&self) -> bool {
         self.backoff.is_at_maximum()

@@ -12,10 +12,15 @@ use voldrain_types::BLOCK_SIZE;
 /// The most by which one reply lengthens the ranges. Above the volume's last block they soon cover the rest.
 const MAX_GROWTH_FACTOR: u64 = 4;
 
-/// The length of the ranges that concurrent copies request.
+/// The length of a range that is expected to have `data_block_count` blocks to copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Stride {
     block_count: u64,
+    data_block_count: u64,
+}
+
+fn count_reply_blocks(max_bytes: usize) -> u64 {
+    (max_bytes / BLOCK_SIZE).max(1) as u64
 }
 
 impl Stride {
@@ -28,10 +33,11 @@ impl Stride {
         result: &ScanResult,
     ) -> Option<Self> {
         let covered_count = result.next_block - blocks.start;
+        let data_block_count = count_reply_blocks(max_bytes);
         if result.next_block < blocks.end {
-            return Some(Self { block_count: covered_count });
+            return Some(Self { block_count: covered_count, data_block_count });
         }
-        let Self { block_count } = previous?;
+        let block_count = previous?.get_block_count(max_bytes);
         // The remainder of a range is too short to say anything about the density.
         if covered_count < block_count / 2 {
             return previous;
@@ -39,12 +45,18 @@ impl Stride {
         let data_bytes = result.get_data_length().max(1);
         let filling_count =
             covered_count.saturating_mul(max_bytes.max(BLOCK_SIZE) as u64) / data_bytes as u64;
-        Some(Self { block_count: filling_count.clamp(1, block_count.saturating_mul(MAX_GROWTH_FACTOR)) })
+        let block_count = filling_count.clamp(1, block_count.saturating_mul(MAX_GROWTH_FACTOR));
+        Some(Self { block_count, data_block_count })
     }
 
-    /// Returns the part of `blocks` that one copy requests, in a volume of `volume_block_count` blocks.
-    pub fn limit_blocks(self, blocks: Range<u64>, volume_block_count: u64) -> Range<u64> {
-        match blocks.start.saturating_add(self.block_count) {
+    /// Returns the length of a range that is expected to fill a reply of `max_bytes`.
+    fn get_block_count(self, max_bytes: usize) -> u64 {
+        self.block_count.saturating_mul(count_reply_blocks(max_bytes)).div_ceil(self.data_block_count)
+    }
+
+    /// Returns the part of `blocks` that one copy of `max_bytes` requests, in a volume of `volume_block_count` blocks.
+    pub fn limit_blocks(self, blocks: Range<u64>, max_bytes: usize, volume_block_count: u64) -> Range<u64> {
+        match blocks.start.saturating_add(self.get_block_count(max_bytes)) {
             end if end < volume_block_count => blocks.start..end.min(blocks.end),
             _ => blocks,
         }
@@ -86,11 +98,18 @@ mod tests {
         let adapt = |previous, blocks, result| Stride::adapt(previous, &blocks, MAX_BYTES, &result);
         assert_eq!(adapt(None, ALL_BLOCKS, build_result(3, ALL_BLOCKS.end)), None);
         let dense = adapt(None, ALL_BLOCKS, build_result(64, 64));
-        assert_eq!(dense, Some(Stride { block_count: 64 }));
+        assert_eq!(dense, Some(Stride { block_count: 64, data_block_count: 64 }));
         assert_eq!(adapt(dense, 64..128, build_result(64, 128)), dense);
-        assert_eq!(adapt(dense, 64..128, build_result(32, 128)), Some(Stride { block_count: 128 }));
-        assert_eq!(adapt(dense, 64..128, build_result(0, 128)), Some(Stride { block_count: 256 }));
+        assert_eq!(
+            adapt(dense, 64..128, build_result(32, 128)),
+            Some(Stride { block_count: 128, data_block_count: 64 })
+        );
+        assert_eq!(
+            adapt(dense, 64..128, build_result(0, 128)),
+            Some(Stride { block_count: 256, data_block_count: 64 })
+        );
         assert_eq!(adapt(dense, 64..66, build_result(0, 66)), dense);
+        assert_eq!(dense.unwrap().limit_blocks(64..1000, 4 * MAX_BYTES, 1000), 64..320);
     }
 
     #[test]

@@ -78,7 +78,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             next_probe: Timestamp::ZERO,
             probed_request_counts: BTreeMap::new(),
             probe_cpu_percent: 0,
-            copy_scheduler: CopyScheduler::default(),
+            copy_scheduler: CopyScheduler::new(&config),
             held_copies: HeldCopies::default(),
             connection_sources: FxHashMap::default(),
             failed_replicas: FxHashSet::default(),

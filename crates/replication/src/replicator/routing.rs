@@ -214,6 +214,9 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             self.with_volume(scan.volume, |volume, context| volume.handle_scan_reply(context, tag, reply));
             return;
         }
+        if reply.is_some() {
+            self.copy_scheduler.record_latency(&self.context, tag);
+        }
         let volume = self.volumes.get(&scan.volume);
         let needs_ballot =
             |reply: &ScanReply| volume.is_some_and(|volume| volume.needs_ballot(&self.context, tag, reply));

@@ -20,8 +20,8 @@ use crate::flow::{Class, Direction};
 const SHARED_STALL_FACTOR: u32 = 5;
 /// A wait of this fraction of the member timeout starts barriers on the member's link.
 const BARRIER_DIVISOR: u32 = 25;
-const SLOW_LATENCY_FACTOR: u32 = 10;
-/// A member keeps up if its peak latency is within this multiple of the awaited members'.
+/// A member keeps up if its latest write is within this multiple of the awaited members' peak latency. Its own peak
+/// would hold a noisy node back for as long as the noise lasts.
 const LAG_FACTOR: u32 = 4;
 /// How often the latency of a lagging member is measured while hosts write nothing.
 const LAG_PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -244,9 +244,11 @@ impl Target {
             let lagging_since = member.lagging_since.take().unwrap_or(context.now);
             let awaited_latency =
                 awaited_latency.max(context.credits.get_standing_latency(context.now, member.get_resource()));
-            let max_latency = match context.now > lagging_since + config.max_lag_duration {
-                true => config.slow_latency.max(awaited_latency * SLOW_LATENCY_FACTOR),
-                false => (config.slow_latency / 2).max(awaited_latency * LAG_FACTOR),
+            let max_latency = (config.slow_latency / 2).max(awaited_latency * LAG_FACTOR);
+            // Only the controller excludes a slow node, because it compares that node with the fleet and names it.
+            let max_latency = match context.now > lagging_since + config.verdict_timeout {
+                true => max_latency.max(config.member_timeout),
+                false => max_latency,
             };
             let wait_time = member.latency.get_sample_start().map(|start| context.get_age(start));
             // A latency from before its backlog says nothing about the backlog.
@@ -255,7 +257,7 @@ impl Target {
             // A degraded node gets every write as a probe, and no host waits for it.
             let keeps_up = !context.links.is_peer_degraded(member.record.node, member.record.disk)
                 && is_measured
-                && member.latency.peak.max(wait_time.unwrap_or_default()) <= max_latency;
+                && member.latency.latest.max(wait_time.unwrap_or_default()) <= max_latency;
             if is_candidate && (is_needed || keeps_up) {
                 member.provisional_version = Some(self.record.membership_version);
             } else if is_candidate {

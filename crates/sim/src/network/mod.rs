@@ -101,6 +101,10 @@ struct End {
 pub struct Network {
     pub now: Timestamp,
     pub max_delay: Duration,
+    /// Added to the delay of each packet.
+    pub propagation_delay: Duration,
+    /// Added to the delay of each packet from or to a machine.
+    pub machine_delays: BTreeMap<Machine, Duration>,
     /// Added to the delay of each scan, and of its reply.
     pub scan_delay: Duration,
     /// See `World::set_copies_dropped`.
@@ -128,6 +132,8 @@ impl Network {
         Self {
             now: Timestamp::ZERO,
             max_delay,
+            propagation_delay: Duration::ZERO,
+            machine_delays: BTreeMap::new(),
             scan_delay: Duration::ZERO,
             drops_copies: false,
             blocked_pairs: BTreeSet::new(),
@@ -313,6 +319,11 @@ impl Network {
         ) {
             transferred_at += self.scan_delay;
         }
+        // TLS, the preamble and the hello of a link each take another round trip.
+        let crossing_count = if matches!(packet, Packet::Accept(Port::Replication)) { 7 } else { 1 };
+        let machines = [socket, socket.get_peer()].into_iter().filter_map(|end| self.find_peer_machine(end));
+        let machine_delay: Duration = machines.filter_map(|machine| self.machine_delays.get(&machine)).sum();
+        transferred_at += (self.propagation_delay + machine_delay) * crossing_count;
         let Some(end) = self.ends.get_mut(&socket) else { return };
         let fraction: f64 = self.random.random();
         let delay = Duration::from_micros(20) + self.max_delay.mul_f64(fraction.powi(4));

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod bad_sectors;
+mod catch_up_time;
 mod cold_starts;
 mod congestion;
 mod demotion;
