@@ -187,6 +187,8 @@ pub enum Condition {
     VolumesReady { volumes: Vec<String> },
     /// The volume is `ready`, or would be without its pending growth. Completes an attach or a detach.
     VolumeServing { volume: String },
+    /// The volume has no unfinished clone or revert, and serves. It is a `conflict` if that fill has failed.
+    VolumeFilled { volume: String },
     /// The volume serves with its target on `node`.
     VolumeMoved { volume: String, node: String },
     /// The volume does not exist, and no node can still serve a deleted one of that name. Completes a deletion.

@@ -9,6 +9,8 @@ pub struct Snapshot {
     /// Unique within its volume.
     pub name: String,
     pub volume: String,
+    #[serde(default)]
+    pub volume_uuid: Uuid,
     pub uuid: Uuid,
     /// The volume's schedule has taken it, and deletes it.
     #[serde(default)]
@@ -53,4 +55,44 @@ pub struct SnapshotQuery {
 pub fn split_snapshot_reference(reference: &str) -> Result<(&str, &str), String> {
     let parts = reference.rsplit_once('@').filter(|(volume, name)| !volume.is_empty() && !name.is_empty());
     parts.ok_or_else(|| format!("{reference:?} must have the form VOLUME@NAME"))
+}
+
+/// What a new volume is copied from. A volume or a snapshot may be named by its UUID.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VolumeSource {
+    /// `VOLUME@NAME`.
+    Snapshot(String),
+    /// The contents of that volume at one moment after the request.
+    Volume(String),
+}
+
+impl std::fmt::Display for VolumeSource {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Snapshot(reference) => write!(formatter, "snapshot {reference}"),
+            Self::Volume(name) => write!(formatter, "volume {name}"),
+        }
+    }
+}
+
+/// A clone or a revert that has not ended. Hosts get no access before that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Fill {
+    /// The offset up to which the volume is complete. It is 0 while the target has not reported.
+    pub filled_bytes: u64,
+    /// Why it makes no progress.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+/// `POST /v1/volumes/{name}/revert`, with either field. It is `unsafe` while the volume is attached.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevertRequest {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<String>,
+    /// Ends an unfinished revert, and leaves the volume with a mix of both contents.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cancel: bool,
 }

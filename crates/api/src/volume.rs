@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
-use crate::{HostSecret, Role};
+use crate::{Fill, HostSecret, Role, VolumeSource};
 
 define_string_enum! {
     VolumeHealth {
@@ -86,6 +86,17 @@ pub struct Volume {
     /// Set while a replica whose role is `in-sync` or `delta` may lack acknowledged writes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lag: Option<Lag>,
+    /// What it was created from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<VolumeSource>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fill: Option<Fill>,
+    /// See `snapshot_space` in the volume's specification.
+    #[serde(default)]
+    pub snapshot_space_bytes: u64,
+    /// The capacity that each replica takes beyond `size_bytes`, for snapshots.
+    #[serde(default)]
+    pub snapshot_reserved_bytes: u64,
     /// The namespace UUID that hosts see.
     pub uuid: Uuid,
     pub logical_block_size: u32,
@@ -93,7 +104,7 @@ pub struct Volume {
     pub replica_count: u8,
     pub min_copies: u8,
     pub health: VolumeHealth,
-    /// The target serves in `epoch`, and every online member has applied the latest attachments. No growth is pending.
+    /// The target serves in `epoch`, and every online member has applied the latest attachments. No growth or fill is pending.
     pub ready: bool,
     /// The destination of a planned move that is not complete.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -130,7 +141,15 @@ impl<'de> Deserialize<'de> for Size {
 #[serde(deny_unknown_fields)]
 pub struct VolumeSpec {
     pub name: String,
+    /// It may be omitted with a `source`, whose size then applies.
+    #[serde(default)]
     pub size: Size,
+    /// Makes a new volume a copy. An existing volume must have been created with the same source.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<VolumeSource>,
+    /// What the first snapshot reserves on each replica, and what scheduled snapshots may take. Default: a fifth of the size.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot_space: Option<Size>,
     /// Default: the length of `replica_nodes`, or else 3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replicas: Option<u8>,
@@ -252,6 +271,9 @@ pub struct SetVolumeRequest {
     /// The most bytes read and written a second. 0 removes the limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_bandwidth: Option<Size>,
+    /// What the first snapshot reserves on each replica, and what scheduled snapshots may take.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot_space: Option<Size>,
 }
 
 /// `POST /v1/volumes/{name}/attach`. It is `unsafe` if the volume has another host and is not shared.
@@ -352,6 +374,10 @@ pub struct DeleteVolumeQuery {
     /// Also deletes a volume that is attached. Its hosts get I/O errors.
     #[serde(default)]
     pub force: bool,
+    /// A detached volume with manual snapshots or unfinished clones is renamed to `deleted-UUID` instead, and deleted with
+    /// the last of them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_snapshots: bool,
 }
 
 /// The parameters of `DELETE /v1/hosts/{nqn}`.

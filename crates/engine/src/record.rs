@@ -9,7 +9,9 @@ use voldrain_storage::{
     CopySource, Entry, Extent, ExtentContent, Gap, Lineage, OlderVersions, Operation, RecentSnapshots,
     Record, ReplicaState, SalvageBounds,
 };
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, Snapshot, VolumeId};
+use voldrain_types::{
+    BLOCK_SIZE, Epoch, FillProgress, Position, ReplicaId, SequenceNumber, Snapshot, VolumeId,
+};
 
 use crate::changes::{Change, Content, get_checksum};
 use crate::format::checksum::{compute_data_checksum, has_data_checksum};
@@ -110,7 +112,10 @@ impl DataSource {
             covered_through: MAX_STAMP,
         };
         match entry.operation {
-            Operation::StartEpoch | Operation::CreateSnapshot(_) | Operation::DeleteSnapshot(_) => {}
+            Operation::StartEpoch
+            | Operation::CreateSnapshot(_)
+            | Operation::DeleteSnapshot(_)
+            | Operation::FillProgress(_) => {}
             Operation::Zero { .. } => add_change(change),
             Operation::Write { data, .. } => {
                 self.list_changes(Change { content: Content::Logged(data), ..change }, 0, add_change)
@@ -237,7 +242,10 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
                 Operation::CreateSnapshot(snapshot) if snapshot.sequence != sequence => {
                     Err(format!("entry {sequence} creates the snapshot {}", snapshot.sequence))
                 }
-                Operation::StartEpoch | Operation::CreateSnapshot(_) | Operation::DeleteSnapshot(_) => Ok(()),
+                Operation::StartEpoch
+                | Operation::CreateSnapshot(_)
+                | Operation::DeleteSnapshot(_)
+                | Operation::FillProgress(_) => Ok(()),
             }
         }
         Record::Skip { to, snapshots, .. } => {
@@ -328,12 +336,13 @@ impl Action {
             }
             Self::Apply(Record::Commit(sequence)) => Stored::Commit(sequence.0),
             Self::Apply(Record::Truncate(sequence)) => Stored::Truncate(sequence.0),
-            Self::Apply(Record::Skip { to, delta_start, lineage, snapshots }) => {
+            Self::Apply(Record::Skip { to, delta_start, lineage, snapshots, fill_progress }) => {
                 let skip = messages::Skip {
                     to: encode_position(*to),
                     delta_start: delta_start.map(encode_position),
                     epoch_ends: encode_positions(&lineage.epoch_ends),
                     snapshots: snapshots.iter().map(encode_snapshot).collect(),
+                    fill_progress: encode_fill_progress(*fill_progress),
                 };
                 if snapshots.is_empty() { Stored::Skip(skip) } else { Stored::SkipWithSnapshots(skip) }
             }
@@ -391,6 +400,7 @@ impl Action {
                 delta_start: skip.delta_start.map(decode_position),
                 lineage: Lineage { epoch_ends: decode_positions(&skip.epoch_ends) },
                 snapshots: skip.snapshots.iter().map(decode_snapshot).collect(),
+                fill_progress: decode_fill_progress(skip.fill_progress),
             },
             Stored::InstallOlderVersions(install) => Record::InstallOlderVersions {
                 versions: OlderVersions {
@@ -438,6 +448,16 @@ fn encode_gap(gap: &Gap) -> messages::Gap {
 
 fn decode_gap(gap: &messages::Gap) -> Gap {
     Gap { blocks: (&gap.blocks).into(), after: SequenceNumber(gap.after) }
+}
+
+/// Returns `None` for a volume that has had no fill, whose records then keep the bytes of release 0.4.0.
+fn encode_fill_progress(FillProgress { id, next_block }: FillProgress) -> Option<messages::FillProgress> {
+    (id > 0).then_some(messages::FillProgress { id, next_block })
+}
+
+fn decode_fill_progress(progress: Option<messages::FillProgress>) -> FillProgress {
+    let messages::FillProgress { id, next_block } = progress.unwrap_or_default();
+    FillProgress { id, next_block }
 }
 
 fn encode_snapshot(snapshot: &Snapshot) -> messages::Snapshot {
@@ -488,6 +508,9 @@ pub fn encode_entry(entry: &Entry) -> messages::Entry {
             messages::Operation::CreateSnapshot(Box::new(encode_snapshot(snapshot)))
         }
         Operation::DeleteSnapshot(sequence) => messages::Operation::DeleteSnapshot(sequence.0),
+        Operation::FillProgress(progress) => {
+            messages::Operation::FillProgress(encode_fill_progress(*progress).unwrap_or_default())
+        }
         Operation::StartEpoch => messages::Operation::StartEpoch(Empty {}),
         Operation::Write { .. } => messages::Operation::Write(blocks),
         Operation::Zero { .. } => messages::Operation::Zero(blocks),
@@ -501,6 +524,9 @@ pub fn decode_entry(entry: &messages::Entry, data: Bytes) -> Option<Entry> {
             Operation::CreateSnapshot(Box::new(decode_snapshot(snapshot)))
         }
         messages::Operation::DeleteSnapshot(sequence) => Operation::DeleteSnapshot(SequenceNumber(*sequence)),
+        messages::Operation::FillProgress(progress) => {
+            Operation::FillProgress(decode_fill_progress(Some(*progress)))
+        }
         messages::Operation::StartEpoch(_) => Operation::StartEpoch,
         messages::Operation::Write(blocks) => Operation::Write { first_block: blocks.start, data },
         messages::Operation::Zero(blocks) => {
@@ -555,6 +581,7 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         first_damaged_entry: _,
         snapshots,
         released_snapshots,
+        fill_progress,
     } = state;
     messages::Replica {
         id: id.0,
@@ -580,6 +607,7 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
         snapshots: snapshots.iter().map(encode_snapshot).collect(),
         released_snapshots: released_snapshots.iter().map(|sequence| sequence.0).collect(),
         lost_snapshot_blocks: Vec::new(),
+        fill_progress: encode_fill_progress(*fill_progress),
     }
 }
 
@@ -599,6 +627,7 @@ pub fn decode_state(replica: &messages::Replica) -> ReplicaState {
         backfilled_block_count: replica.backfilled_block_count,
         comparison_epoch: replica.comparison_epoch.map(Epoch),
         first_damaged_entry: None,
+        fill_progress: decode_fill_progress(replica.fill_progress),
         snapshots: replica.snapshots.iter().map(decode_snapshot).collect(),
         released_snapshots: replica.released_snapshots.iter().copied().map(SequenceNumber).collect(),
         salvage_bounds: replica.salvage_bounds.map(|bounds| SalvageBounds {

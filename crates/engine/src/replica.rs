@@ -54,6 +54,7 @@ pub fn count_reserved_blocks(entry: &Entry, is_bypassed: bool) -> u64 {
         Operation::StartEpoch
         | Operation::CreateSnapshot(_)
         | Operation::DeleteSnapshot(_)
+        | Operation::FillProgress(_)
         | Operation::Zero { block_count: 0, .. } => 0,
         Operation::Zero { .. } => 4,
         Operation::Write { .. } => {

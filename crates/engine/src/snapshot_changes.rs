@@ -162,7 +162,10 @@ impl SnapshotChanges {
                 self.retained.retain(|snapshot| *snapshot != sequence);
                 self.move_unretained_changes(freed);
             }
-            Operation::StartEpoch | Operation::Write { .. } | Operation::Zero { .. } => return false,
+            Operation::StartEpoch
+            | Operation::Write { .. }
+            | Operation::Zero { .. }
+            | Operation::FillProgress(_) => return false,
         }
         true
     }

@@ -10,7 +10,9 @@ use voldrain_replication::{
 };
 use voldrain_storage::{ReplicaStore, SnapshotData, SnapshotReadError};
 use voldrain_types::control::NodeMessage;
-use voldrain_types::{HostError, HostId, HostRequest, HostResponse, NodeId, PathState, Timestamp, VolumeId};
+use voldrain_types::{
+    FillError, HostError, HostId, HostRequest, HostResponse, NodeId, PathState, Timestamp, VolumeId,
+};
 
 use crate::{Reporter, ShardCommand};
 
@@ -113,6 +115,19 @@ pub trait ShardDriver {
 
     /// Receives the answer to `Replicator::read_snapshot`.
     fn handle_snapshot_read(&mut self, _tag: u64, _result: Result<SnapshotData, SnapshotReadError>) {}
+
+    /// Carries out `Output::FillRead`.
+    fn read_fill_source(
+        &mut self,
+        tag: u64,
+        volume: VolumeId,
+        source: String,
+        _blocks: std::ops::Range<u64>,
+    ) {
+        let error = FillError { message: format!("this node cannot read {source}"), is_final: true };
+        let now = self.get_time();
+        self.get_core().replicator.handle_fill_data(now, tag, volume, Err(error));
+    }
 
     fn apply_command(&mut self, command: ShardCommand) {
         let now = self.get_time();
@@ -267,6 +282,9 @@ fn handle_replicator_output(driver: &mut (impl ShardDriver + ?Sized), output: Ou
             reporter.get_pending().command_results.push(NodeMessage::SnapshotsChanged { request_id, outcome })
         }
         Output::SnapshotRead { tag, result } => driver.handle_snapshot_read(tag, result),
+        Output::FillRead { tag, volume, source, blocks } => {
+            driver.read_fill_source(tag, volume, source, blocks)
+        }
         Output::VerifyFinished { request_id, result } => {
             reporter.get_pending().command_results.push(NodeMessage::VerifyFinished { request_id, result })
         }

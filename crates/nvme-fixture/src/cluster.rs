@@ -95,6 +95,8 @@ impl MemoryCluster {
             attachments: vec![Attachment { host: self.host.id, nsid }],
             lifecycle: Lifecycle::Active,
             deferrable_replica: None,
+            fill: None,
+            snapshot_use: Default::default(),
             allows_demotion: false,
             lagging_nodes: Vec::new(),
             is_size_withheld: false,

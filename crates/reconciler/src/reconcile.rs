@@ -246,7 +246,7 @@ impl Reconciler {
         }
         cluster.change_count += 1;
         confirm_volume_by_members(cluster, id);
-        let volume = &cluster.volumes[&id];
+        let (volume, mut message, mut is_expired) = (&cluster.volumes[&id], None, false);
         if volume.is_in_store && !self.recovery.is_volume_frozen(cluster, volume) {
             let placement_failure = volume.placement_failure;
             let verdicts = self.detector.record_member_failures(cluster, id);
@@ -260,12 +260,19 @@ impl Reconciler {
             crate::demotion::reconcile_volume(cluster, id);
             self.membership.reconcile_volume(cluster, id);
             crate::growth::reconcile_volume(cluster, id);
+            message = crate::fills::reconcile_volume(cluster, id);
+            is_expired = self.commands.snapshots.is_volume_expired(cluster, id);
             // The failover and the membership both set it, so only a change over the whole pass ever settles.
             if cluster.volumes[&id].placement_failure != placement_failure {
                 cluster.work.mark_dirty(id);
             }
         }
         cluster.refresh_volume(id);
+        if is_expired {
+            crate::commands::remove_volume(cluster, None, id, "deleted with its last snapshot".into());
+        } else if let Some((node, message)) = message {
+            self.send_message(node, message);
+        }
     }
 
     fn reconcile_changed_nodes(&mut self) {

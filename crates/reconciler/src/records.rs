@@ -263,6 +263,10 @@ pub struct StoredVolume {
     pub has_strong_checksums: bool,
     /// `VolumeRecord::allows_demotion` is set once the witnesses have saved this.
     pub is_demotion_pending: bool,
+    /// What it was created from, as the request named it.
+    pub source: Option<voldrain_api::VolumeSource>,
+    /// It was deleted, and remains only for its snapshots and clones.
+    pub is_kept_for_snapshots: bool,
     /// What the latest comparison found.
     pub mismatched_block_count: u64,
     /// The membership version in which each stale member became stale.
@@ -310,6 +314,8 @@ impl StoredVolume {
             verified_at_ms: 0,
             has_strong_checksums: false,
             is_demotion_pending: false,
+            source: None,
+            is_kept_for_snapshots: false,
             mismatched_block_count: 0,
             stale_since: Vec::new(),
             required_since: Vec::new(),

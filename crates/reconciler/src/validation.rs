@@ -105,6 +105,12 @@ pub fn is_volume_reference(reference: &str, name: &str, uuid: uuid::Uuid) -> boo
     }
 }
 
+/// Like `find_volume`, but `reference` may also be a UUID, which no volume with that name can hide.
+pub fn find_snapshot_volume(cluster: &ClusterState, reference: &str) -> Result<VolumeId, ApiError> {
+    let id = reference.parse().ok().and_then(|uuid| cluster.index.volume_uuids.get(&uuid));
+    id.map_or_else(|| find_volume(cluster, reference), |id| Ok(*id))
+}
+
 /// `name` may be `NAME=UUID`, which matches no other volume of that name.
 pub fn find_volume(cluster: &ClusterState, name: &str) -> Result<VolumeId, ApiError> {
     let plain_name = name.split_once('=').map_or(name, |(plain_name, _)| plain_name);

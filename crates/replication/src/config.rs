@@ -78,6 +78,10 @@ pub enum Safeguard {
     SnapshotCoverage,
     /// A snapshot is read only from a replica that has all its versions.
     SnapshotSource,
+    /// A target does not repeat a fill that its log shows as finished.
+    FinishedFill,
+    /// A fill logs its progress only behind the writes of all earlier blocks.
+    FillOrder,
 }
 
 #[derive(Clone, Debug)]
@@ -104,6 +108,8 @@ pub struct ReplicationConfig {
     pub max_rate_limit_delay: Duration,
     /// How long the commit position waits for a write to carry it to the members.
     pub commit_delay: Duration,
+    /// How often a fill logs its progress. The next target repeats what follows.
+    pub fill_progress_interval: Duration,
     /// How much later than all others a member must be for its demotion, and how long a read waits for the local disk
     /// alone. Twice the shard's median write latency applies if that is more.
     pub demotion_delay: Duration,
@@ -152,6 +158,7 @@ impl ReplicationConfig {
             request_timeout: Duration::from_millis(9500),
             max_rate_limit_delay: Duration::from_secs(5),
             commit_delay: Duration::from_secs(1),
+            fill_progress_interval: Duration::from_secs(1),
             demotion_delay: Duration::from_millis(5),
             slow_latency: Duration::from_millis(50),
             verdict_timeout: Duration::from_secs(6),

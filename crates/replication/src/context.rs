@@ -32,6 +32,16 @@ pub(crate) struct ServedScan {
     pub known_committed: Position,
 }
 
+/// The tags that no `HostRequest` has, because the writes of fills have them.
+pub(crate) const FILL_TAGS: std::ops::Range<u64> = 1 << 62..1 << 63;
+
+#[derive(Default)]
+pub(crate) struct FillWrites {
+    /// The writes that were acknowledged before the first failure. They are the oldest ones.
+    pub acknowledged_count: usize,
+    pub has_failure: bool,
+}
+
 /// A scan that this shard has requested.
 pub(crate) struct RequestedScan {
     pub volume: VolumeId,
@@ -72,6 +82,8 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub deferred_readers: Vec<VolumeId>,
     pub served_scans: BTreeMap<u64, ServedScan>,
     pub requested_scans: BTreeMap<u64, RequestedScan>,
+    /// The answers to the writes of each running fill, by the tag that they share.
+    pub fill_writes: FxHashMap<u64, FillWrites>,
     pub statistics: ReplicationStatistics,
     last_tag: u64,
     pub store: S,
@@ -101,6 +113,7 @@ impl<S> Context<S> {
             deferred_readers: Vec::new(),
             served_scans: BTreeMap::new(),
             requested_scans: BTreeMap::new(),
+            fill_writes: FxHashMap::default(),
             statistics: ReplicationStatistics::default(),
             last_tag: 0,
             store,
@@ -129,7 +142,12 @@ impl<S: ?Sized> Context<S> {
     }
 
     pub fn respond_to_host(&mut self, tag: u64, result: Result<Bytes, HostError>) {
-        self.outputs.push_back(Output::HostResponse(HostResponse { tag, result }));
+        if !FILL_TAGS.contains(&tag) {
+            self.outputs.push_back(Output::HostResponse(HostResponse { tag, result }));
+        } else if let Some(writes) = self.fill_writes.get_mut(&tag) {
+            writes.has_failure |= result.is_err();
+            writes.acknowledged_count += usize::from(!writes.has_failure);
+        }
     }
 
     /// Whether `member` of `volume` is offline, degraded or behind a failed link.

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use voldrain_storage::{Entry, Lineage, SalvageBounds, ScanMode, ScanResult};
 use voldrain_types::{
-    Epoch, Position, ReplicaId, SequenceNumber, Snapshot, StorePosition, StoreRevision, Timestamp, VolumeId,
+    Epoch, FillProgress, Position, ReplicaId, SequenceNumber, Snapshot, StorePosition, StoreRevision,
+    Timestamp, VolumeId,
 };
 
 /// Increases with each session that a replicator opens.
@@ -95,6 +96,7 @@ pub enum SessionRequest {
         complete_at: SequenceNumber,
         lineage: Lineage,
         snapshots: Vec<Snapshot>,
+        fill_progress: FillProgress,
     },
     Append {
         entry: Entry,
@@ -229,7 +231,7 @@ pub struct LogSummary {
     pub snapshots: SnapshotSummary,
 }
 
-/// A replica's snapshots at the moment a session opened.
+/// A replica's snapshots and fill at the moment a session opened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SnapshotSummary {
     /// Those at `LogSummary::committed`. Empty if `LogSummary::is_resumed`.
@@ -240,6 +242,7 @@ pub struct SnapshotSummary {
     /// Up to this number, the replica has every version after its `delta_start` that a snapshot needs, unless it has
     /// deleted or released that snapshot.
     pub covered_through: SequenceNumber,
+    pub fill_progress: FillProgress,
 }
 
 impl LogSummary {

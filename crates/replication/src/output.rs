@@ -89,6 +89,14 @@ pub enum Output {
         tag: u64,
         result: Result<voldrain_storage::SnapshotData, voldrain_storage::SnapshotReadError>,
     },
+    /// Asks for the data of `FillSource::External`. `Replicator::handle_fill_data` must follow. A fill has one such read
+    /// at a time, which starts where the previous one has ended, or earlier after a failure.
+    FillRead {
+        tag: u64,
+        volume: VolumeId,
+        source: String,
+        blocks: std::ops::Range<u64>,
+    },
     VerifyFinished {
         request_id: u64,
         result: Result<VerifyReport, String>,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use voldrain_storage::{ExtentContent, ScanMode, SnapshotData, SnapshotReadError};
-use voldrain_types::{Epoch, NodeId, Position, ReplicaId, Role, VolumeId, VolumeRecord};
+use voldrain_types::{Epoch, Member, NodeId, Position, ReplicaId, Role, VolumeId};
 
 use crate::LinkClass;
 use crate::context::Context;
@@ -22,9 +22,9 @@ pub(crate) struct Source {
     pub is_in_sync: bool,
 }
 
-/// Returns the full members of `record`.
-pub(crate) fn list_sources(record: &VolumeRecord) -> Vec<Source> {
-    let members = record.members.iter().filter(|member| member.is_full());
+/// Returns the full ones of `members`.
+pub(crate) fn list_sources(members: &[Member]) -> Vec<Source> {
+    let members = members.iter().filter(|member| member.is_full());
     Vec::from_iter(members.map(|member| Source {
         node: member.node,
         replica: member.replica,

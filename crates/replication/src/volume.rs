@@ -267,7 +267,8 @@ impl Volume {
     }
 
     pub fn handle_host_request(&mut self, context: &mut Context, request: HostRequest) {
-        if self.path_state == (PathState::Optimized { epoch: request.epoch }) {
+        // A target that awaits its handoff follows an older record, which may lack the fill.
+        if self.path_state == (PathState::Optimized { epoch: request.epoch }) && self.record.fill.is_none() {
             self.with_target(context, |target, env| target.handle_host_request(env, request));
         } else {
             context.respond_to_host(request.tag, Err(HostError::Inaccessible));
@@ -316,6 +317,10 @@ impl Volume {
             return context
                 .outputs
                 .extend(finished.map(|(tag, result)| Output::SnapshotRead { tag, result }));
+        }
+        if self.get_target().is_some_and(|target| target.has_fill_scan(tag)) {
+            self.with_target(context, |target, env| target.handle_fill_reply(env, tag, reply));
+            return;
         }
         let Some(reply) = self.conversion.handle_reply(context, (&self.record, &self.replica), tag, reply)
         else {

@@ -23,6 +23,7 @@ fn create_append(length: usize) -> Request {
 
 fn create_requests() -> Vec<Request> {
     let skip = SessionRequest::Skip {
+        fill_progress: Default::default(),
         snapshots: Default::default(),
         lineage: voldrain_storage::Lineage { epoch_ends: vec![POSITION] },
         to: POSITION,

@@ -33,6 +33,7 @@ fn build_requests() -> Vec<Request> {
         SessionRequest::Open(OpenMode::ResumeAt(build_position(10))),
         SessionRequest::Resume { keep_through: SequenceNumber(11), complete_at: SequenceNumber(12) },
         SessionRequest::Skip {
+            fill_progress: Default::default(),
             snapshots: Default::default(),
             to: build_position(13),
             delta_start: Some(build_position(14)),

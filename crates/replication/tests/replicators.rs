@@ -115,6 +115,8 @@ fn build_record(id: u64) -> VolumeRecord {
         attachments: vec![Attachment { host: HostId(1), nsid: 1 }],
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
+        fill: None,
+        snapshot_use: Default::default(),
         allows_demotion: false,
         lagging_nodes: Vec::new(),
         is_size_withheld: false,

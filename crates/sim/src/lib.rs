@@ -10,6 +10,7 @@ mod controller;
 mod destroyed_blocks;
 mod disks;
 mod faults;
+mod fills;
 mod gray_faults;
 mod healing;
 mod host;
@@ -34,6 +35,7 @@ mod world;
 
 pub use catch_up_faults::run_catch_up_faults;
 pub use disks::additional::run_several_disks;
+pub use fills::run_fill_faults;
 pub use monitor::Coverage;
 pub use network::Machine;
 pub use operator::VolumeShape;

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use rayon::prelude::*;
 use voldrain_sim::{
-    Coverage, Settings, init_logging, run_catch_up_faults, run_disk_loss, run_patch_cycle, run_random_faults,
-    run_recovery_commands, run_replica_moves, run_restore_faults, run_several_disks, run_stalls,
-    run_store_rollbacks,
+    Coverage, Settings, init_logging, run_catch_up_faults, run_disk_loss, run_fill_faults, run_patch_cycle,
+    run_random_faults, run_recovery_commands, run_replica_moves, run_restore_faults, run_several_disks,
+    run_stalls, run_store_rollbacks,
 };
 
 #[global_allocator]
@@ -63,6 +63,9 @@ struct Arguments {
     /// Apply faults while a volume serves during its restore. Odd seeds also lose a disk.
     #[arg(long, group = "scenario")]
     restore_faults: bool,
+    /// Inject the faults while volumes are cloned and reverted.
+    #[arg(long)]
+    fill_faults: bool,
     /// Stall nodes, disks and links briefly, and crash nodes and leaders while a member is demoted.
     #[arg(long, group = "scenario")]
     stalls: bool,
@@ -82,6 +85,7 @@ fn main() -> ExitCode {
         }
         Arguments { several_disks: true, .. } => run_several_disks,
         Arguments { catch_up_faults: true, .. } => run_catch_up_faults,
+        Arguments { fill_faults: true, .. } => run_fill_faults,
         Arguments { restore_faults: true, .. } => run_restore_faults,
         Arguments { stalls: true, .. } => run_stalls,
         _ => run_random_faults,

@@ -51,6 +51,9 @@ pub struct Coverage {
     pub failed_snapshot_change_count: u64,
     pub compared_snapshot_block_count: u64,
     pub corrupt_snapshot_block_count: u64,
+    pub compared_fill_block_count: u64,
+    /// Epochs that began while their volume had a fill.
+    pub interrupted_fill_count: u64,
 }
 
 impl std::ops::AddAssign for Coverage {
@@ -83,6 +86,8 @@ impl std::ops::AddAssign for Coverage {
         self.failed_snapshot_change_count += other.failed_snapshot_change_count;
         self.compared_snapshot_block_count += other.compared_snapshot_block_count;
         self.corrupt_snapshot_block_count += other.corrupt_snapshot_block_count;
+        self.compared_fill_block_count += other.compared_fill_block_count;
+        self.interrupted_fill_count += other.interrupted_fill_count;
         self.returned_write_count += other.returned_write_count;
         self.early_write_count += other.early_write_count;
     }
@@ -113,6 +118,8 @@ pub struct Monitor {
     /// The blocks, with their volumes, that an accepted loss has left without an intact copy.
     pub destroyed_blocks: BTreeMap<(Uuid, u64), crate::destroyed_blocks::DestroyedBlock>,
     pub log_history: crate::snapshots::LogHistory,
+    /// The identifier of each volume's latest clone or revert, and the snapshot that it reads.
+    pub fills: BTreeMap<VolumeId, (u64, Uuid)>,
     pub max_latency: Duration,
     pub failed_request_count: u64,
     violation: Option<String>,
@@ -175,6 +182,7 @@ impl Monitor {
     fn observe_record(&mut self, record: Arc<VolumeRecord>) {
         self.committed_records.insert((record.id, record.revision), record.clone());
         self.latest_epochs.insert(record.id, record.epoch);
+        self.fills.extend(crate::fills::find_fill_snapshot(&record).map(|fill| (record.id, fill)));
         let min_copy_count =
             self.min_copy_counts.entry((record.id, record.epoch)).or_insert(record.min_copies);
         *min_copy_count = record.min_copies.min(*min_copy_count);
@@ -223,6 +231,7 @@ impl Monitor {
         );
         self.observe_rebuilds_in_place(&previous, &record);
         let is_new_epoch = record.epoch > previous.epoch;
+        self.coverage.interrupted_fill_count += u64::from(is_new_epoch && previous.fill.is_some());
         self.coverage.switchover_count += u64::from(is_new_epoch && record.handoff_node.is_some());
         self.coverage.failover_count += u64::from(is_new_epoch && record.handoff_node.is_none());
         let is_stale = |replica| {

@@ -39,6 +39,8 @@ impl VolumeShape {
             target_node: self.replica_nodes.first().copied().map(get_node_name),
             min_copies: self.min_copies,
             demotion: settings.allows_demotion.then_some(true),
+            source: None,
+            snapshot_space: None,
             max_iops: None,
             max_bandwidth: None,
             logical_block_size: Some(self.logical_block_size),

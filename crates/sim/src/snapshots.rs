@@ -65,6 +65,30 @@ impl LogHistory {
     }
 }
 
+impl LogHistory {
+    /// Returns the blocks in `blocks` that differ from the snapshot `uuid`, or `None` if no log has created it.
+    pub fn list_wrong_blocks(
+        &self,
+        uuid: uuid::Uuid,
+        blocks: &BTreeMap<u64, Option<Bytes>>,
+    ) -> Option<Vec<u64>> {
+        let creations = self.0.iter().filter(|(_, (_, entry))| {
+            matches!(&entry.operation, Operation::CreateSnapshot(created) if created.uuid == uuid)
+        });
+        let list_wrong = |log: KnownLog| {
+            Vec::from_iter(
+                blocks
+                    .iter()
+                    .filter(|(block, data)| !log.allows_data(**block, data.as_ref()))
+                    .map(|(block, _)| *block),
+            )
+        };
+        creations
+            .map(|((volume, position), _)| list_wrong(self.find_log(*volume, *position)))
+            .min_by_key(Vec::len)
+    }
+}
+
 impl KnownLog<'_> {
     /// Whether `block` may have `data` at the end of this log. `None` stands for zeros.
     fn allows_data(&self, block: u64, data: Option<&Bytes>) -> bool {
@@ -83,14 +107,13 @@ impl KnownLog<'_> {
     }
 }
 
-/// Returns the data of each block of `snapshot` that is not corrupt. Zeros have none.
-fn read_snapshot(
+/// Returns the data of each block that is not corrupt, in a `mode` that omits only zeros. Zeros have none.
+pub(crate) fn read_blocks(
     store: &mut Store,
     record: &VolumeRecord,
     replica: ReplicaId,
-    snapshot: &Snapshot,
+    mode: ScanMode,
 ) -> Option<BTreeMap<u64, Option<Bytes>>> {
-    let mode = ScanMode::Snapshot { sequence: snapshot.sequence, after: SequenceNumber(0) };
     let mut blocks =
         BTreeMap::from_iter((0..record.size_bytes / BLOCK_SIZE as u64).map(|block| (block, None)));
     for extent in scan_replica_in_mode(store, record, replica, mode)? {
@@ -167,6 +190,24 @@ impl World {
             );
         }
         self.wake_machine(Machine::Node(node));
+    }
+
+    /// Waits until a replica on `node` has a snapshot in its list.
+    pub fn wait_for_listed_snapshot(&mut self, node: usize) -> Result<(), Failure> {
+        for _ in 0..30_000 {
+            let mut stores = self.nodes[&node].shards.iter().map(|shard| shard.core.replicator.get_store());
+            if stores.any(|store| {
+                store
+                    .list_replicas()
+                    .into_iter()
+                    .filter_map(|replica| store.get_state(replica))
+                    .any(|state| !state.snapshots.is_empty())
+            }) {
+                return Ok(());
+            }
+            self.run_for(Duration::from_millis(1))?;
+        }
+        Err(self.build_failure(false, format!("node {node} lists no snapshot")))
     }
 
     /// Starts a comparison of the first volume's replicas.
@@ -275,7 +316,8 @@ impl World {
         for snapshot in
             state.snapshots.iter().filter(|snapshot| !state.released_snapshots.contains(&snapshot.sequence))
         {
-            let Some(blocks) = read_snapshot(store, record, replica, snapshot) else { continue };
+            let mode = ScanMode::Snapshot { sequence: snapshot.sequence, after: SequenceNumber(0) };
+            let Some(blocks) = read_blocks(store, record, replica, mode) else { continue };
             let find_wrong_block = |log: &KnownLog| {
                 blocks
                     .iter()

@@ -280,9 +280,12 @@ impl<'a> Translation<'a> {
         let later_entries = run.into_iter().filter(|entry| entry.position > to);
         let appends = later_entries.map(|entry| Record::Append { entry, committed });
         let proven = state.find_proven_sequence(to);
-        let mut snapshots = state.snapshots.clone();
+        let (mut snapshots, mut fill_progress) = (state.snapshots.clone(), state.fill_progress);
         let proven_entries = state.tail.iter().filter(|entry| Some(entry.position.sequence) <= proven);
-        proven_entries.for_each(|entry| entry.update_snapshots(&mut snapshots));
+        for entry in proven_entries {
+            entry.update_snapshots(&mut snapshots);
+            entry.update_fill_progress(&mut fill_progress);
+        }
         let known_sequence = proven.unwrap_or(state.committed.sequence);
         let created = recent.iter().flat_map(|recent| &recent.created);
         snapshots.extend(
@@ -298,7 +301,7 @@ impl<'a> Translation<'a> {
         // The hole may have held whole epochs.
         let lineage =
             if to.epoch == state.committed.epoch { state.lineage.clone() } else { Lineage::default() };
-        let skip = Record::Skip { to, delta_start: None, lineage, snapshots };
+        let skip = Record::Skip { to, delta_start: None, lineage, snapshots, fill_progress };
         self.add_records(proven.map(Record::Commit).into_iter().chain([skip]).chain(releases).chain(appends));
     }
 }

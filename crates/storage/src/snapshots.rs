@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use voldrain_types::{SequenceNumber, Snapshot};
+use voldrain_types::{FillProgress, SequenceNumber, Snapshot};
 
 use crate::{Entry, Extent, Operation};
 
@@ -27,7 +27,16 @@ impl Entry {
             Operation::DeleteSnapshot(sequence) => {
                 snapshots.retain(|snapshot| snapshot.sequence != *sequence)
             }
-            Operation::StartEpoch | Operation::Write { .. } | Operation::Zero { .. } => {}
+            Operation::StartEpoch
+            | Operation::Write { .. }
+            | Operation::Zero { .. }
+            | Operation::FillProgress(_) => {}
+        }
+    }
+
+    pub fn update_fill_progress(&self, progress: &mut FillProgress) {
+        if let Operation::FillProgress(logged) = self.operation {
+            *progress = logged;
         }
     }
 }

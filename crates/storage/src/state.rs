@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, SequenceNumber, Snapshot, VolumeId};
+use voldrain_types::{BLOCK_SIZE, Epoch, FillProgress, Position, SequenceNumber, Snapshot, VolumeId};
 
 use crate::{Lineage, OlderVersions};
 
@@ -43,13 +43,17 @@ pub enum Operation {
     CreateSnapshot(Box<Snapshot>),
     #[serde(skip)]
     DeleteSnapshot(SequenceNumber),
+    #[serde(skip)]
+    FillProgress(FillProgress),
 }
 
 impl Operation {
     /// Returns the blocks that the operation changes.
     pub fn get_blocks(&self) -> Range<u64> {
         match self {
-            Self::StartEpoch | Self::CreateSnapshot(_) | Self::DeleteSnapshot(_) => 0..0,
+            Self::StartEpoch | Self::CreateSnapshot(_) | Self::DeleteSnapshot(_) | Self::FillProgress(_) => {
+                0..0
+            }
             Self::Write { first_block, data } => *first_block..first_block + (data.len() / BLOCK_SIZE) as u64,
             Self::Zero { first_block, block_count } => *first_block..first_block + block_count,
         }
@@ -159,7 +163,7 @@ pub enum Record {
     /// Discards the tail's entries above this number.
     Truncate(SequenceNumber),
     /// Discards the tail and continues the log at the committed position `to`, leaving gaps.
-    /// An empty replica becomes a delta if `delta_start` is set. `lineage` and `snapshots` are those of `to`.
+    /// An empty replica becomes a delta if `delta_start` is set. `lineage`, `snapshots` and `fill_progress` are those of `to`.
     Skip {
         to: Position,
         delta_start: Option<Position>,
@@ -167,6 +171,8 @@ pub enum Record {
         lineage: Lineage,
         #[serde(skip)]
         snapshots: Vec<Snapshot>,
+        #[serde(skip)]
+        fill_progress: FillProgress,
     },
     /// Stores copied blocks (`Data` and `Zeros`), each only if its stamp is at least the block's
     /// current stamp. A `Corrupt` extent replaces only a lower stamp, and makes its blocks fail
@@ -243,6 +249,9 @@ pub struct ReplicaState {
     /// See `Record::ReleaseSnapshot`. Ascending. It may name a snapshot that is later than `committed`.
     #[serde(skip)]
     pub released_snapshots: Vec<SequenceNumber>,
+    /// The latest one up to `committed`. A hole in the log may leave an earlier one.
+    #[serde(skip)]
+    pub fill_progress: FillProgress,
 }
 
 impl ReplicaState {
@@ -348,7 +357,8 @@ impl ReplicaState {
             }
             Record::Commit(sequence) => self.commit_through(*sequence, on_commit),
             Record::Truncate(sequence) => self.tail.retain(|entry| entry.position.sequence <= *sequence),
-            Record::Skip { to, delta_start, lineage, snapshots } => {
+            Record::Skip { to, delta_start, lineage, snapshots, fill_progress } => {
+                self.fill_progress = *fill_progress;
                 self.skip_to(*to, *delta_start);
                 (self.lineage, self.snapshots) = (lineage.clone(), snapshots.clone());
             }
@@ -401,6 +411,7 @@ impl ReplicaState {
             self.salvage_bounds
                 .take_if(|_| entry.is_placeholder() || !entry.operation.get_blocks().is_empty());
             entry.update_snapshots(&mut self.snapshots);
+            entry.update_fill_progress(&mut self.fill_progress);
             on_commit(entry);
         }
     }

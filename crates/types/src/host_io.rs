@@ -36,7 +36,7 @@ pub enum HostOperation {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HostRequest {
-    /// Chosen by the caller and returned in the response.
+    /// Chosen by the caller and returned in the response. It is below 2^62.
     pub tag: u64,
     pub host: HostId,
     pub volume: VolumeId,

@@ -2,7 +2,7 @@
 
 use uuid::Uuid;
 
-use crate::{Epoch, Position, SequenceNumber};
+use crate::{Epoch, NodeId, Position, SequenceNumber};
 
 pub const MAX_SNAPSHOT_COUNT: usize = 64;
 
@@ -79,4 +79,17 @@ pub struct SnapshotStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SnapshotList {
     pub snapshots: Vec<SnapshotStatus>,
+}
+
+/// The part of a volume's record that concerns its snapshots. Their list is in the volume's log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SnapshotUse {
+    /// The snapshots that unfinished clones read. The target does not delete them.
+    pub pinned_snapshots: Vec<Uuid>,
+    /// The nodes of those clones, which may read snapshots from the members.
+    pub clone_nodes: Vec<NodeId>,
+    /// See `VolumeRecord::get_snapshot_space`.
+    pub space_bytes: Option<u64>,
+    /// The capacity that each replica takes beyond the volume's size.
+    pub reserved_bytes: u64,
 }

@@ -103,6 +103,8 @@ pub struct TargetStatus {
     pub unproven_replicas: Vec<ReplicaId>,
     /// `None` until this epoch has committed an entry.
     pub snapshots: Option<std::sync::Arc<crate::SnapshotList>>,
+    /// Set while the record has a fill, once this epoch has committed an entry.
+    pub fill: Option<Box<crate::FillStatus>>,
     /// In `TargetPhase::Restoring`: the target's replica is not required, and members supply the blocks that it lacks. So
     /// the target serves once `min_copies` other members are ready, even if all of them are deltas.
     pub can_fetch_blocks: bool,

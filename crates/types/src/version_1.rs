@@ -81,6 +81,8 @@ impl VolumeRecord {
             )),
             rate_limits: Default::default(),
             deferrable_replica: None,
+            fill: None,
+            snapshot_use: Default::default(),
             allows_demotion: false,
             lagging_nodes: Vec::new(),
             is_size_withheld: false,

@@ -6,8 +6,11 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::{
-    Epoch, HostId, Lifecycle, MembershipVersion, NodeId, Position, ReplicaId, RunId, StoreRevision, VolumeId,
+    CloneSource, Epoch, Fill, FillSource, HostId, Lifecycle, MembershipVersion, NodeId, Position, ReplicaId,
+    RunId, SnapshotUse, StoreRevision, VolumeId,
 };
+
+const DEFAULT_SNAPSHOT_SPACE_DIVISOR: u64 = 5;
 
 /// What the target may assume about a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -127,6 +130,8 @@ pub struct VolumeRecord {
     /// The required members that may have lacked an acknowledged write when the epoch, the members, `min_copies` or
     /// `allows_demotion` last changed. A new target starts with them.
     pub lagging_nodes: Vec<NodeId>,
+    pub fill: Option<Box<Fill>>,
+    pub snapshot_use: SnapshotUse,
     pub lifecycle: Lifecycle,
     /// The epoch in which the current history began, after the latest decision that may have lost acknowledged
     /// writes. It is 0 for the first history.
@@ -196,6 +201,29 @@ impl VolumeRecord {
     /// Returns the start positions of all deltas. Each is known to be committed.
     pub fn iter_delta_starts(&self) -> impl Iterator<Item = Position> {
         self.members.iter().filter_map(Member::get_delta_start)
+    }
+
+    pub fn get_clone_source(&self) -> Option<&CloneSource> {
+        match &self.fill.as_ref()?.source {
+            FillSource::Clone(source) => Some(source),
+            _ => None,
+        }
+    }
+
+    /// Whether an unfinished clone or revert reads the snapshot.
+    pub fn is_snapshot_pinned(&self, snapshot: Uuid) -> bool {
+        self.snapshot_use.pinned_snapshots.contains(&snapshot)
+            || self.fill.as_ref().is_some_and(|fill| fill.source == FillSource::Revert { snapshot })
+    }
+
+    /// Returns what the first snapshot reserves on each replica, and what scheduled snapshots may take together.
+    pub fn get_snapshot_space(&self) -> u64 {
+        self.snapshot_use.space_bytes.unwrap_or(self.size_bytes / DEFAULT_SNAPSHOT_SPACE_DIVISOR)
+    }
+
+    /// Returns the capacity that a full replica takes.
+    pub fn get_allocated_bytes(&self) -> u64 {
+        self.size_bytes + self.snapshot_use.reserved_bytes
     }
 
     pub fn is_attached(&self, host: HostId) -> bool {

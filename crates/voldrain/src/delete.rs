@@ -21,6 +21,9 @@ pub enum DeleteCommand {
         /// Also delete a volume that has snapshots, or is attached. Its hosts get I/O errors
         #[arg(long)]
         force: bool,
+        /// Free its name, but keep its data as deleted-UUID until its last snapshot is deleted
+        #[arg(long, conflicts_with = "force")]
+        keep_snapshots: bool,
         #[command(flatten)]
         wait: WaitOptions,
     },
@@ -87,8 +90,9 @@ impl DeleteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
         let (kind, deletion, name) = match self {
-            Self::Volume { name, force, wait } => {
-                let mut deletion = client.delete_volume(&name, &DeleteVolumeQuery { force }).await?;
+            Self::Volume { name, force, keep_snapshots, wait } => {
+                let mut deletion =
+                    client.delete_volume(&name, &DeleteVolumeQuery { force, keep_snapshots }).await?;
                 if deletion.is_fence_pending {
                     let condition = Condition::VolumeDeleted { volume: name.clone() };
                     wait.wait_until(&client, condition, "the volume's nodes to stop serving it").await?;

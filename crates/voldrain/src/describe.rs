@@ -98,6 +98,15 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
                 "Bandwidth limit",
                 volume.max_bandwidth.map_or("none".to_owned(), |limit| format!("{}/s", format_size(limit))),
             ),
+            ("Source", volume.source.map_or("none".to_owned(), |source| source.to_string())),
+            (
+                "Snapshot space",
+                format!(
+                    "{}, {} reserved",
+                    format_size(volume.snapshot_space_bytes),
+                    format_size(volume.snapshot_reserved_bytes)
+                ),
+            ),
             ("Minimum copies", volume.min_copies.to_string()),
             ("Load", format!("{} IOPS", volume.load_iops)),
             ("Latency", describe_latency(&activity.requests)),

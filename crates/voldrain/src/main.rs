@@ -13,6 +13,7 @@ mod describe;
 mod disks;
 mod drain;
 mod failure;
+mod fill;
 mod get;
 mod host;
 mod host_secret;

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use voldrain_api::{
     ApplyRequest, AttachRequest, Client, Condition, DetachRequest, ErrorKind, GrowRequest, MoveRequest,
-    SetVolumeRequest, Size, SnapshotRequest, UpdateScope, Volume, VolumeSpec,
+    RevertRequest, SetVolumeRequest, Size, SnapshotRequest, UpdateScope, Volume, VolumeSource, VolumeSpec,
 };
 
 use crate::context::{Context, WaitOptions, parse_size};
+use crate::fill::wait_for_fills;
 use crate::manifest::read_manifest;
 use crate::moves::wait_for_move;
 use crate::output::{format_list, format_rows, print_message};
@@ -38,6 +39,18 @@ pub enum VolumeCommand {
         /// Validate the manifest against the cluster and change nothing
         #[arg(long)]
         dry_run: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Return a detached volume to the contents of one of its snapshots. Later snapshots are kept
+    #[command(after_help = "Example:\n  voldrain revert db-1 --to before-migration")]
+    Revert {
+        volume: String,
+        #[arg(long, value_name = "SNAPSHOT", required_unless_present = "cancel")]
+        to: Option<String>,
+        /// End an unfinished revert. The volume then has a mix of both contents
+        #[arg(long, conflicts_with = "to")]
+        cancel: bool,
         #[command(flatten)]
         wait: WaitOptions,
     },
@@ -99,11 +112,11 @@ pub enum VolumeCommand {
 pub enum CreateCommand {
     /// Create a volume and wait until it can take I/O
     #[command(
-        after_help = "Examples:\n  voldrain create volume db-1 --size 10GiB\n  voldrain create volume db-2 --size 64MiB --replica-nodes node-0,node-1,node-2"
+        after_help = "Examples:\n  voldrain create volume db-1 --size 10GiB\n  voldrain create volume db-2 --size 64MiB --replica-nodes node-0,node-1,node-2\n  voldrain create volume staging --from-snapshot db-1@nightly"
     )]
     Volume {
         #[command(flatten)]
-        spec: SpecArguments,
+        spec: Box<SpecArguments>,
         #[command(flatten)]
         wait: WaitOptions,
     },
@@ -123,7 +136,7 @@ pub enum SetCommand {
     /// Change the settings of a volume while it is in use
     #[command(
         after_help = "Examples:\n  voldrain set volume db-1 --shared\n  voldrain set volume db-1 --max-iops 5000 --max-bandwidth 200MiB",
- group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "demotion", "max_iops", "max_bandwidth", "claim"]).required(true).multiple(true)
+ group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "demotion", "max_iops", "max_bandwidth", "snapshot_space", "claim"]).required(true).multiple(true)
     )]
     Volume {
         name: String,
@@ -157,14 +170,23 @@ pub struct LimitArguments {
     /// The most bytes read and written a second, such as 200MiB, or 0 for no limit
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     max_bandwidth: Option<Size>,
+    /// The capacity that the first snapshot reserves on each replica, and the limit of scheduled snapshots [default: a fifth of the size]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    snapshot_space: Option<Size>,
 }
 
 #[derive(clap::Args)]
 pub struct SpecArguments {
     name: String,
-    /// A multiple of 4KiB, such as 64MiB
-    #[arg(long, value_parser = parse_size)]
-    size: Size,
+    /// A multiple of 4KiB, such as 64MiB [default: the size of the source]
+    #[arg(long, value_parser = parse_size, required_unless_present = "source")]
+    size: Option<Size>,
+    /// Copy this snapshot
+    #[arg(long, value_name = "VOLUME@NAME", group = "source")]
+    from_snapshot: Option<String>,
+    /// Copy this volume as it is now, without pausing it
+    #[arg(long, value_name = "VOLUME", group = "source")]
+    from_volume: Option<String>,
     /// The number of full replicas [default: the length of --replica-nodes, or else 3]
     #[arg(long, value_name = "COUNT")]
     replicas: Option<u8>,
@@ -201,7 +223,12 @@ impl From<SpecArguments> for VolumeSpec {
         Self {
             update_scope: UpdateScope::Nothing,
             name: arguments.name,
-            size: arguments.size,
+            size: arguments.size.unwrap_or_default(),
+            source: arguments
+                .from_snapshot
+                .map(VolumeSource::Snapshot)
+                .or(arguments.from_volume.map(VolumeSource::Volume)),
+            snapshot_space: arguments.limits.snapshot_space,
             replicas: arguments.replicas,
             replica_nodes: arguments.replica_nodes,
             target_node: arguments.target_node,
@@ -223,7 +250,7 @@ impl VolumeCommand {
         let client = &context.create_client()?;
         match self {
             Self::Create(CreateCommand::Volume { spec, wait }) => {
-                let spec = VolumeSpec::from(spec);
+                let spec = VolumeSpec::from(*spec);
                 // A controller of 0.3.0 ignores its `update_scope`, and would change an existing volume of that name.
                 let plan = client.apply(&ApplyRequest { volumes: vec![spec.clone()], dry_run: true }).await;
                 let differs = match plan {
@@ -239,10 +266,16 @@ impl VolumeCommand {
                     spec.name
                 );
                 let volume = client.create_volume(&spec).await?;
+                wait_for_fills(client, &wait, spec.source.map(|_| spec.name)).await?;
                 print_ready_volume(context, client, &wait, &volume.name).await
             }
             Self::Create(CreateCommand::Snapshot { name, volume }) => {
                 context.output.print_row(&client.create_snapshot(&SnapshotRequest { name, volume }).await?)
+            }
+            Self::Revert { volume, to, cancel, wait } => {
+                client.revert_volume(&volume, &RevertRequest { snapshot: to, cancel }).await?;
+                wait_for_fills(client, &wait, [volume.clone()]).await?;
+                context.output.print_row(&client.get_volume(&volume).await?)
             }
             Self::Grow { volume, size, wait } => {
                 client.grow_volume(&volume, &GrowRequest { size }).await?;
@@ -257,7 +290,7 @@ impl VolumeCommand {
                 min_copies,
                 shared,
                 demotion,
-                limits: LimitArguments { max_iops, max_bandwidth },
+                limits: LimitArguments { max_iops, max_bandwidth, snapshot_space },
                 wait,
             }) => {
                 client
@@ -272,6 +305,7 @@ impl VolumeCommand {
                             demotion,
                             max_iops,
                             max_bandwidth,
+                            snapshot_space,
                         },
                     )
                     .await?;
@@ -341,6 +375,8 @@ async fn apply_manifest(
     request.dry_run |= dry_run;
     let result = client.apply(&request).await?;
     if !request.dry_run {
+        let copies = request.volumes.iter().filter(|spec| spec.source.is_some());
+        wait_for_fills(client, &wait, copies.map(|spec| spec.name.clone())).await?;
         wait_until_ready(client, &wait, request.volumes.into_iter().map(|spec| spec.name).collect()).await?;
     }
     context.output.print(&result, || {

@@ -193,6 +193,11 @@ impl Client {
         self.post_json(&["snapshots"], request).await
     }
 
+    /// Returns once the revert is committed. `Condition::VolumeFilled` completes it.
+    pub async fn revert_volume(&self, name: &str, request: &RevertRequest) -> Result<Volume> {
+        self.post_json(&["volumes", name, "revert"], request).await
+    }
+
     pub async fn list_snapshots(&self, query: &SnapshotQuery) -> Result<Vec<Snapshot>> {
         let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
         self.list_all_pages("snapshots", |after| SnapshotQuery {

@@ -407,7 +407,9 @@ impl Testbed {
         let query = VolumeQuery { search: Some(self.prefix.clone()), ..VolumeQuery::default() };
         let volumes = stream::iter(client.list_volumes(&query).await?).map(anyhow::Ok);
         (volumes.try_for_each_concurrent(REQUEST_CONCURRENCY, async |volume| {
-            client.delete_volume(&volume.name, &DeleteVolumeQuery { force: true }).await?;
+            client
+                .delete_volume(&volume.name, &DeleteVolumeQuery { force: true, ..Default::default() })
+                .await?;
             Ok(())
         }))
         .await?;

@@ -112,7 +112,7 @@ fn classify_request(method: &Method, path: &str) -> Permission {
             "POST",
             ["v1", "volumes" | "apply" | "snapshots"] | ["v1", "volumes", _, "grow" | "attach" | "detach"],
         )
-        | ("POST", ["v1", "volumes", _, "start-transfer" | "end-transfer"])
+        | ("POST", ["v1", "volumes", _, "start-transfer" | "end-transfer" | "revert"])
         | ("DELETE", ["v1", "volumes" | "snapshots", _]) => Permission::Volumes,
         _ => Permission::Admin,
     }

@@ -16,6 +16,7 @@ pub fn build_router() -> OpenApiRouter<ServerState> {
         .routes(routes!(get_volume, delete_volume))
         .routes(routes!(apply_volumes))
         .routes(routes!(grow_volume))
+        .routes(routes!(revert_volume))
         .routes(routes!(set_volume))
         .routes(routes!(attach_volume))
         .routes(routes!(detach_volume))
@@ -84,7 +85,13 @@ async fn delete_volume(
     Name(volume): Name,
     Parameters(query): Parameters<DeleteVolumeQuery>,
 ) -> HttpResult<Deletion> {
-    respond_to_command!(access, Command::DeleteVolume { volume, force: query.force }, Deleted)
+    let command = match query {
+        DeleteVolumeQuery { force: false, keep_snapshots: true } => {
+            Command::DeleteVolumeKeepingSnapshots { volume }
+        }
+        DeleteVolumeQuery { force, .. } => Command::DeleteVolume { volume, force },
+    };
+    respond_to_command!(access, command, Deleted)
 }
 
 /// Defines a route that applies a command to one volume and responds with the volume.
@@ -103,6 +110,13 @@ macro_rules! define_volume_route {
     };
 }
 
+define_volume_route!(
+    "Return a detached volume to a snapshot",
+    revert_volume,
+    "/v1/volumes/{name}/revert",
+    RevertRequest,
+    Revert
+);
 define_volume_route!("Grow a volume", grow_volume, "/v1/volumes/{name}/grow", GrowRequest, Grow);
 define_volume_route!(
     "Change a volume's settings",

@@ -47,6 +47,8 @@ fn build_volume(id: u64) -> Record {
         rate_limits: RateLimits::default(),
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
+        fill: None,
+        snapshot_use: Default::default(),
         allows_demotion: false,
         lagging_nodes: Vec::new(),
         is_size_withheld: false,

@@ -72,10 +72,19 @@ async fn check_store(name: &str, shared_volumes: &[&str]) {
         })
         .await;
         // No node is left to save the deletion.
-        let error = client.delete_volume("database", &DeleteVolumeQuery { force: true }).await.unwrap_err();
+        let error = client
+            .delete_volume("database", &DeleteVolumeQuery { force: true, ..Default::default() })
+            .await
+            .unwrap_err();
         assert!(error.to_string().contains("the change is committed"), "{error}");
     } else {
-        assert!(client.delete_volume("database", &DeleteVolumeQuery { force: true }).await.unwrap().existed);
+        assert!(
+            client
+                .delete_volume("database", &DeleteVolumeQuery { force: true, ..Default::default() })
+                .await
+                .unwrap()
+                .existed
+        );
     }
     let volumes = client.list_volumes(&VolumeQuery::default()).await.unwrap();
     assert!(volumes.iter().all(|volume| volume.name != "database"));

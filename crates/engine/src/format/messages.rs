@@ -61,7 +61,7 @@ pub struct Gap {
 pub struct Entry {
     #[prost(message, required, tag = "1")]
     pub position: Position,
-    #[prost(oneof = "Operation", tags = "2, 3, 4, 220, 221")]
+    #[prost(oneof = "Operation", tags = "2, 3, 4, 220, 221, 222")]
     pub operation: Option<Operation>,
 }
 
@@ -77,6 +77,16 @@ pub enum Operation {
     CreateSnapshot(Box<Snapshot>),
     #[prost(uint64, tag = "221")]
     DeleteSnapshot(u64),
+    #[prost(message, tag = "222")]
+    FillProgress(FillProgress),
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct FillProgress {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(uint64, tag = "2")]
+    pub next_block: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -121,6 +131,8 @@ pub struct Skip {
     pub epoch_ends: Vec<Position>,
     #[prost(message, repeated, tag = "220")]
     pub snapshots: Vec<Snapshot>,
+    #[prost(message, optional, tag = "221")]
+    pub fill_progress: Option<FillProgress>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -290,6 +302,8 @@ pub struct Replica {
     pub released_snapshots: Vec<u64>,
     #[prost(message, repeated, tag = "222")]
     pub lost_snapshot_blocks: Vec<Span>,
+    #[prost(message, optional, tag = "223")]
+    pub fill_progress: Option<FillProgress>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use voldrain_disk_io::MemoryDisk;
 use voldrain_engine::{Disk, Store, StoreConfig, StoreError};
 use voldrain_storage::*;
-use voldrain_types::{BLOCK_SIZE, Epoch, Position, ReplicaId, SequenceNumber, VolumeId};
+use voldrain_types::{BLOCK_SIZE, Epoch, FillProgress, Position, ReplicaId, SequenceNumber, VolumeId};
 
 use crate::support::*;
 
@@ -219,6 +219,7 @@ fn imported_state_survives_a_crash() {
     let (disk, mut store) = create_store(1);
     let get_position = |sequence| Position { epoch: Epoch(3), sequence: SequenceNumber(sequence) };
     let state = ReplicaState {
+        fill_progress: FillProgress { id: 7, next_block: 9 },
         snapshots: vec![build_snapshot(SequenceNumber(2))],
         released_snapshots: vec![SequenceNumber(2)],
         volume: VolumeId(1),

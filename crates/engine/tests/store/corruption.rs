@@ -531,7 +531,13 @@ fn list_delta_gaps_after_hole(lost_block: u64) -> Vec<Gap> {
     let to = voldrain_types::Position { epoch: voldrain_types::Epoch(1), sequence: SequenceNumber(9) };
     store.submit_record(
         REPLICA,
-        Record::Skip { to, delta_start: Some(to), lineage: Default::default(), snapshots: Vec::new() },
+        Record::Skip {
+            to,
+            delta_start: Some(to),
+            lineage: Default::default(),
+            snapshots: Vec::new(),
+            fill_progress: Default::default(),
+        },
     );
     store.run_requests();
     commit_write(&mut store, REPLICA, 0, 1);

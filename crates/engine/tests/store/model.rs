@@ -248,6 +248,7 @@ pub fn generate_record(random: &mut SmallRng, state: &ReplicaState) -> Record {
         0 => Record::Fence(state.fenced_epoch.next()),
         1 => Record::Truncate(sequence),
         2 => Record::Skip {
+            fill_progress: Default::default(),
             lineage: Lineage { epoch_ends: vec![state.committed] },
             to: get_position(last + 3),
             delta_start: random.random::<bool>().then(|| get_position(last + 1)),

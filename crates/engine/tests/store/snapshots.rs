@@ -354,7 +354,13 @@ fn replay_drops_the_copies_after_a_lost_skip_that_named_a_snapshot() {
         let snapshots = vec![build_snapshot(SequenceNumber(5))];
         store.submit_record(
             REPLICA,
-            Record::Skip { to, delta_start: None, lineage: Lineage::default(), snapshots },
+            Record::Skip {
+                to,
+                delta_start: None,
+                lineage: Lineage::default(),
+                snapshots,
+                fill_progress: Default::default(),
+            },
         );
     };
     let install_copy =

@@ -78,6 +78,8 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         attachments: vec![Attachment { host, nsid }],
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
+        fill: None,
+        snapshot_use: Default::default(),
         allows_demotion: false,
         lagging_nodes: Vec::new(),
         is_size_withheld: false,

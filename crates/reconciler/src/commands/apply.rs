@@ -133,6 +133,7 @@ fn has_settings(stored: &StoredVolume, spec: &VolumeSpec) -> bool {
         && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
         && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
         && has_ownership(stored, spec)
+        && spec.snapshot_space.is_none_or(|space| record.snapshot_use.space_bytes == Some(space.0))
 }
 
 fn is_satisfied(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -> bool {
@@ -165,6 +166,9 @@ fn plan_step<'a>(
         return reject_argument("the request lists it twice".into());
     }
     validate_size(spec.size.0)?;
+    if let Some(space) = spec.snapshot_space {
+        check_limit("snapshot_space in bytes", space.0 as usize, limits::MAX_VOLUME_SIZE_BYTES as usize)?;
+    }
     check_limit("the number of hosts", spec.hosts.len(), limits::MAX_HOSTS_PER_VOLUME)?;
     check_limit("the number of replica nodes", spec.replica_nodes.len(), limits::MAX_REPLICA_COUNT.into())?;
     let existing = cluster.index.volume_names.get(&spec.name).copied();
@@ -197,6 +201,9 @@ fn plan_update(
     claims: &mut Claims,
 ) -> Result<Step, ApiError> {
     let record = cluster.volumes[&id].stored.record.clone();
+    if cluster.volumes[&id].stored.is_kept_for_snapshots && !spec.hosts.is_empty() {
+        return Err(ApiError::new(ErrorKind::Conflict, "it is deleted, and remains only for its snapshots"));
+    }
     let listed_count = Some(spec.replica_nodes.len() as u8).filter(|&count| count > 0);
     let fixed_fields = [
         ("replicas", spec.replicas.or(listed_count).map(u32::from), u32::from(record.replica_count)),
@@ -370,6 +377,8 @@ fn create_volume(
         attachments: Vec::new(),
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
+        fill: None,
+        snapshot_use: Default::default(),
         allows_demotion: spec.demotion.unwrap_or(false),
         lagging_nodes: Vec::new(),
         is_size_withheld: false,
@@ -418,6 +427,10 @@ fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &V
     }
     if let Some(is_allowed) = spec.demotion {
         crate::demotion::set_demotion(cluster, actor, id, is_allowed);
+    }
+    if let Some(space) = spec.snapshot_space {
+        cluster
+            .update_volume(id, Priority::Command, |record| record.snapshot_use.space_bytes = Some(space.0));
     }
     let current_limits = cluster.volumes[&id].get_record().rate_limits;
     let limits = merge_rate_limits(current_limits, spec);

@@ -8,7 +8,7 @@ use super::Command;
 use crate::rollback::cold_start::{check_no_hidden_records, check_volume_witnessed};
 use crate::rollback::{RollbackRecovery, describe_unheard_nodes};
 use crate::state::ClusterState;
-use crate::validation::{find_node, find_volume};
+use crate::validation::{find_node, find_snapshot_volume, find_volume};
 use crate::views::plans::check_nodes_collected;
 use crate::views::remedies::describe_unconfirmed_volume;
 
@@ -44,8 +44,8 @@ fn check_name_known(cluster: &ClusterState, is_known: bool) -> Result<(), ApiErr
     if is_known { Ok(()) } else { check_all_nodes_heard(cluster) }
 }
 
-fn check_volume_confirmed(cluster: &ClusterState, name: &str) -> Result<(), ApiError> {
-    match find_volume(cluster, name) {
+pub fn check_volume_confirmed(cluster: &ClusterState, name: &str) -> Result<(), ApiError> {
+    match find_snapshot_volume(cluster, name) {
         Ok(id) if cluster.is_unconfirmed(id) => {
             let cause = describe_unconfirmed_volume(cluster, &cluster.volumes[&id]);
             Err(ApiError::new(ErrorKind::Unavailable, format!("volume {name} cannot change now: {cause}")))
@@ -60,6 +60,8 @@ pub fn check_records_witnessed(cluster: &ClusterState, command: &Command) -> Res
     match command {
         Command::DeleteVolume { volume, force: true } if find_volume(cluster, volume).is_ok() => Ok(()),
         Command::DeleteVolume { volume, .. }
+        | Command::DeleteVolumeKeepingSnapshots { volume }
+        | Command::Revert { volume, .. }
         | Command::Grow { volume, .. }
         | Command::Detach { volume, .. }
         | Command::SetVolume { volume, .. }
@@ -99,6 +101,8 @@ pub fn check_records_confirmed(
             request.volumes.iter().try_for_each(|spec| check_volume_confirmed(cluster, &spec.name))
         }
         Command::DeleteVolume { volume, force: false }
+        | Command::DeleteVolumeKeepingSnapshots { volume }
+        | Command::Revert { volume, .. }
         | Command::CreateSnapshot(voldrain_api::SnapshotRequest { volume, .. })
         | Command::DeleteSnapshot { volume, .. }
         | Command::Grow { volume, .. }

@@ -1,6 +1,7 @@
 //! Operator commands. Each is validated before it changes anything, and answered after its commit.
 
 mod apply;
+mod fills;
 mod guards;
 mod hosts;
 mod nodes;
@@ -18,11 +19,11 @@ use std::collections::BTreeSet;
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::{NodeId, ReplicaId, Timestamp, VolumeId};
 
-use self::apply::apply_volumes;
 use self::guards::{check_records_confirmed, check_records_witnessed};
 use self::hosts::{delete_host, delete_host_conflict, set_host_secret};
 use self::nodes::{cordon_nodes, delete_node, delete_orphan, drain_nodes, evacuate_nodes, uncordon_nodes};
 use self::recover::{recover_store, recover_volume};
+pub(crate) use self::volumes::remove_volume;
 use self::volumes::{attach_volume, delete_volume, detach_volume, grow_volume, move_volume, set_volume};
 use crate::disks::replacement::{Replacement, supersede_disks};
 use crate::moves::rebalance::Requester;
@@ -42,6 +43,14 @@ pub enum Command {
     DeleteVolume {
         volume: String,
         force: bool,
+    },
+    /// See `api::DeleteVolumeQuery::keep_snapshots`.
+    DeleteVolumeKeepingSnapshots {
+        volume: String,
+    },
+    Revert {
+        volume: String,
+        request: api::RevertRequest,
     },
     Grow {
         volume: String,
@@ -143,6 +152,7 @@ impl Command {
         matches!(
             self,
             Self::DeleteVolume { .. }
+                | Self::DeleteVolumeKeepingSnapshots { .. }
                 | Self::SetBackground(_)
                 | Self::SetQuota(_)
                 | Self::DeleteHost { .. }
@@ -276,7 +286,18 @@ impl Reconciler {
         advance_cold_start(cluster, &self.rollouts.measurements);
         check_records_witnessed(cluster, &command)?;
         let accepted = match command {
-            Command::Apply(request) => apply_volumes(cluster, actor, &request),
+            Command::Apply(request) => {
+                fills::apply_with_sources(cluster, &mut self.commands.snapshots, actor, request)
+            }
+            Command::Revert { volume, request } => {
+                fills::revert_volume(cluster, &self.commands.snapshots, actor, &volume, &request)
+            }
+            Command::DeleteVolumeKeepingSnapshots { volume } => {
+                match self.commands.snapshots.check_no_snapshots(cluster, &volume) {
+                    Ok(()) => delete_volume(cluster, actor, &volume, false),
+                    Err(_) => volumes::keep_volume_for_snapshots(cluster, actor, &volume),
+                }
+            }
             Command::DeleteVolume { volume, force } => {
                 if !force {
                     self.commands.snapshots.check_no_snapshots(cluster, &volume)?;

@@ -9,18 +9,23 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use voldrain_api::limits::{MAX_QUOTA_COUNT, check_limit};
-use voldrain_api::{self as api, ApiError, ErrorKind, SCOPED_IDENTITY_PREFIX, VolumeSpec};
+use voldrain_api::{self as api, ApiError, ErrorKind, SCOPED_IDENTITY_PREFIX, VolumeSource, VolumeSpec};
 use voldrain_types::{Feature, VolumeId};
 
 use super::{Accepted, Command, Reply};
 use crate::state::{ClusterState, Priority};
-use crate::validation::{find_nodes, find_volume, quote_text, reject_argument, validate_name};
+use crate::validation::{
+    find_nodes, find_snapshot_volume, find_volume, quote_text, reject_argument, validate_name,
+};
 use crate::{Quota, Reconciler, StoredVolume};
 
 /// A volume that does not exist passes, so that the command itself reports that.
 fn check_volume_owner(cluster: &ClusterState, actor: &str, name: &str) -> Result<(), ApiError> {
-    let Ok(id) = find_volume(cluster, name) else { return Ok(()) };
-    api::check_owner(actor, cluster.volumes[&id].stored.owner.as_deref(), &format!("volume {name}"))
+    // Some commands read `name` as a UUID.
+    let mut ids = [find_volume(cluster, name), find_snapshot_volume(cluster, name)].into_iter().flatten();
+    ids.try_for_each(|id| {
+        api::check_owner(actor, cluster.volumes[&id].stored.owner.as_deref(), &format!("volume {name}"))
+    })
 }
 
 /// Refuses a command that uses another owner's volume. The match has no wildcard, so that each new command names the
@@ -29,11 +34,23 @@ pub fn check_ownership(cluster: &ClusterState, actor: &str, command: &Command) -
     match command {
         Command::Apply(request) => request.volumes.iter().try_for_each(|spec| {
             api::check_owner(actor, spec.owner.as_deref(), &format!("volume {}", quote_text(&spec.name)))?;
-            check_volume_owner(cluster, actor, &spec.name)
+            let parent = match &spec.source {
+                Some(VolumeSource::Snapshot(reference)) => {
+                    api::split_snapshot_reference(reference).ok().map(|(volume, _)| volume)
+                }
+                Some(VolumeSource::Volume(volume)) => Some(volume.as_str()),
+                None => None,
+            };
+            parent
+                .into_iter()
+                .chain([spec.name.as_str()])
+                .try_for_each(|name| check_volume_owner(cluster, actor, name))
         }),
         Command::CreateSnapshot(api::SnapshotRequest { volume, .. })
         | Command::DeleteSnapshot { volume, .. }
         | Command::DeleteVolume { volume, .. }
+        | Command::DeleteVolumeKeepingSnapshots { volume }
+        | Command::Revert { volume, .. }
         | Command::Grow { volume, .. }
         | Command::Attach { volume, .. }
         | Command::Detach { volume, .. }

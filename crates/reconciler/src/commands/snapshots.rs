@@ -10,16 +10,17 @@ use rand::Rng;
 use voldrain_api::{self as api, ApiError, ErrorKind};
 use voldrain_types::control::ControllerMessage;
 use voldrain_types::{
-    Epoch, Feature, MAX_SNAPSHOT_COUNT, NodeId, SnapshotChange, SnapshotKind, SnapshotOutcome, Timestamp,
-    VolumeId,
+    Epoch, Feature, FillSource, MAX_SNAPSHOT_COUNT, NodeId, Snapshot, SnapshotChange, SnapshotKind,
+    SnapshotOutcome, Timestamp, VolumeId,
 };
 
 use super::Reply;
+use crate::fills::{describe_fill, iter_clones};
 use crate::moves::destinations::is_movable;
 use crate::state::{ClusterState, Volume};
-use crate::validation::{find_volume, reject_argument, validate_name};
+use crate::validation::{find_snapshot_volume, find_volume, reject_argument, validate_name};
 use crate::views::blockers::describe_volume;
-use crate::views::snapshots::{build_snapshot_view, get_snapshots};
+use crate::views::snapshots::{build_snapshot_view, find_snapshot, get_snapshots};
 use crate::{CommandId, Output, Reconciler};
 
 /// Exceeds the longest failover.
@@ -67,7 +68,7 @@ fn validate_snapshot_name(name: &str) -> Result<(), ApiError> {
 
 /// Only the latest version of a block is compared and rewritten if it has the checksum of release 0.2.0, so no snapshot may
 /// retain such a block. A volume with a snapshot has passed this check, even if a restored store does not record that.
-fn check_strong_checksums(volume: &Volume) -> Result<(), ApiError> {
+pub(super) fn check_strong_checksums(volume: &Volume) -> Result<(), ApiError> {
     if volume.stored.has_strong_checksums || volume.observed.snapshots.iter().flatten().next().is_some() {
         return Ok(());
     }
@@ -79,7 +80,55 @@ fn check_strong_checksums(volume: &Volume) -> Result<(), ApiError> {
     Err(ApiError::new(ErrorKind::Conflict, message))
 }
 
+fn check_snapshot_unused(
+    cluster: &ClusterState,
+    volume: &Volume,
+    snapshot: &Snapshot,
+) -> Result<(), ApiError> {
+    let revert = FillSource::Revert { snapshot: snapshot.uuid };
+    let reverted = volume.get_record().fill.as_ref().filter(|fill| fill.source == revert).map(|_| volume);
+    let clones = iter_clones(cluster, volume).filter(|(_, source)| source.snapshot == snapshot.uuid);
+    clones.map(|(clone, _)| clone).chain(reverted).next().map_or(Ok(()), |reader| {
+        let (name, reader) = (&snapshot.name, &reader.get_record().name);
+        let message =
+            format!("the snapshot {name} is being copied to volume {reader}; delete it after that has ended");
+        Err(ApiError::new(ErrorKind::Unsafe, message))
+    })
+}
+
 impl SnapshotCommands {
+    /// Like `views::snapshots::find_snapshot`, but refuses a snapshot whose deletion is pending.
+    pub(super) fn find_source_snapshot<'a>(
+        &self,
+        cluster: &ClusterState,
+        volume: &'a Volume,
+        reference: &str,
+    ) -> Result<&'a Snapshot, ApiError> {
+        let snapshot = find_snapshot(cluster, volume, reference)?;
+        let deletion = SnapshotChange::Delete { name: snapshot.name.clone() };
+        match self
+            .pending
+            .values()
+            .any(|pending| pending.volume == volume.get_record().id && pending.change == deletion)
+        {
+            true => Err(ApiError::new(
+                ErrorKind::Conflict,
+                format!("the snapshot {} is being deleted", snapshot.name),
+            )),
+            false => Ok(snapshot),
+        }
+    }
+
+    /// Whether the volume was kept for its snapshots, and its target reports that it has none.
+    pub fn is_volume_expired(&self, cluster: &ClusterState, id: VolumeId) -> bool {
+        let volume = &cluster.volumes[&id];
+        volume.stored.is_kept_for_snapshots
+            && volume.has_served()
+            && !cluster.record.history.has_unheard_nodes()
+            && self.pending.values().all(|pending| pending.volume != id)
+            && self.check_no_snapshots(cluster, &volume.get_record().name).is_ok()
+    }
+
     pub fn count_pending(&self) -> usize {
         self.pending.len()
     }
@@ -92,8 +141,14 @@ impl SnapshotCommands {
         request: api::SnapshotRequest,
     ) -> Result<(), ApiError> {
         validate_snapshot_name(&request.name)?;
-        let volume = find_volume(cluster, &request.volume)?;
+        let volume = find_snapshot_volume(cluster, &request.volume)?;
         check_strong_checksums(&cluster.volumes[&volume])?;
+        if cluster.volumes[&volume].stored.is_kept_for_snapshots {
+            return Err(ApiError::new(ErrorKind::Conflict, format!("volume {} is deleted", request.volume)));
+        } else if let Some(cause) = describe_fill(cluster, &cluster.volumes[&volume]) {
+            let message = format!("volume {} can have no new snapshot now: {cause}", request.volume);
+            return Err(ApiError::new(ErrorKind::Conflict, message));
+        }
         self.enable_snapshots(cluster).map_err(|message| ApiError::new(ErrorKind::Conflict, message))?;
         let uuid = uuid::Builder::from_random_bytes(cluster.rng.random()).into_uuid();
         let change = SnapshotChange::Create {
@@ -116,7 +171,18 @@ impl SnapshotCommands {
         name: String,
     ) -> Result<bool, ApiError> {
         validate_snapshot_name(&name)?;
-        let Ok(volume) = find_volume(cluster, volume) else { return Ok(false) };
+        let Ok(volume) = find_snapshot_volume(cluster, volume) else { return Ok(false) };
+        let name = match find_snapshot(cluster, &cluster.volumes[&volume], &name) {
+            Ok(snapshot) => {
+                check_snapshot_unused(cluster, &cluster.volumes[&volume], snapshot)?;
+                snapshot.name.clone()
+            }
+            // Only the list translates a UUID to the name that the target needs.
+            Err(error) if error.kind == ErrorKind::Unavailable && name.parse::<uuid::Uuid>().is_ok() => {
+                return Err(error);
+            }
+            Err(_) => name,
+        };
         // Even a restored store may have a snapshot that it does not know of, but not on a node of an older release.
         let node = &cluster.nodes[&cluster.volumes[&volume].get_record().target_node];
         let may_exist = node.record.feature_level >= Feature::Snapshots.get_level();
@@ -126,7 +192,7 @@ impl SnapshotCommands {
         Ok(may_exist)
     }
 
-    fn enable_snapshots(&mut self, cluster: &mut ClusterState) -> Result<(), String> {
+    pub(super) fn enable_snapshots(&mut self, cluster: &mut ClusterState) -> Result<(), String> {
         cluster.require_feature(Feature::Snapshots)?;
         if !std::mem::replace(&mut cluster.record.has_had_snapshots, true) {
             self.feature_transaction_index = cluster.writes.request_confirmation();
@@ -155,10 +221,15 @@ impl SnapshotCommands {
         self.pending.insert(id, pending);
     }
 
-    /// Refuses the deletion of a volume that has a manual snapshot, or may have one.
+    /// Refuses the deletion of a volume that has a manual snapshot or an unfinished clone, or may have one.
     pub fn check_no_snapshots(&self, cluster: &ClusterState, name: &str) -> Result<(), ApiError> {
         let Ok(id) = find_volume(cluster, name) else { return Ok(()) };
         let remedy = "or force the deletion";
+        if let Some((clone, _)) = iter_clones(cluster, &cluster.volumes[&id]).next() {
+            let clone = &clone.get_record().name;
+            let message = format!("volume {name} is being copied to volume {clone}; wait for that, {remedy}");
+            return Err(ApiError::new(ErrorKind::Unsafe, message));
+        }
         let snapshots = get_snapshots(cluster, &cluster.volumes[&id]).map_err(|error| {
             ApiError::new(ErrorKind::Unsafe, format!("{error}; try again later, {remedy}"))
         })?;
@@ -224,6 +295,7 @@ impl SnapshotCommands {
             let message = format!("{action} the snapshot {name}");
             cluster.log_event("snapshot", Some(&pending.actor), None, Some(pending.volume), message);
         }
+        cluster.work.mark_dirty(pending.volume);
         self.pending.remove(&id);
         Some(Output::CommandFinished { id, result })
     }

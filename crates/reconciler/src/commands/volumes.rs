@@ -12,6 +12,39 @@ use crate::state::{ClusterState, Move, MoveReason, Priority};
 use crate::validation::{check_schedulable, find_node, find_volume, validate_host_nqn};
 use crate::views::blockers::describe_volume;
 
+pub(crate) fn remove_volume(cluster: &mut ClusterState, actor: Option<&str>, id: VolumeId, message: String) {
+    cluster.log_event("delete", actor, None, Some(id), message);
+    cluster.start_deletion_fence(id);
+    cluster.remove_volume(id);
+}
+
+/// Frees the name of a detached volume, which stays until `SnapshotCommands::is_volume_expired`.
+pub fn keep_volume_for_snapshots(
+    cluster: &mut ClusterState,
+    actor: &str,
+    name: &str,
+) -> Result<Accepted, ApiError> {
+    let id = find_volume(cluster, name)?;
+    let volume = &cluster.volumes[&id];
+    let new_name = format!("deleted-{}", volume.get_record().uuid);
+    if !volume.get_record().attachments.is_empty() {
+        return delete_volume(cluster, actor, name, false);
+    } else if cluster.index.volume_names.get(&new_name).is_some_and(|other| *other != id) {
+        return Err(ApiError::new(ErrorKind::Conflict, format!("another volume has the name {new_name}")));
+    } else if !volume.has_served() {
+        // No deletion fence follows, so the epoch of the detach must have fenced the former hosts.
+        return Err(ApiError::new(
+            ErrorKind::Unavailable,
+            format!("volume {name} is not serving; try again"),
+        ));
+    }
+    let message = format!("deleted; it remains as {new_name} until its snapshots are deleted");
+    cluster.log_event("delete", Some(actor), None, Some(id), message);
+    cluster.update_volume(id, Priority::Command, |record| record.name = new_name);
+    cluster.update_volume_intent(id, Priority::Command, |stored| stored.is_kept_for_snapshots = true);
+    Ok(Accepted { keys: vec![crate::RecordKey::Volume(id)], ..accept_deletion(cluster, true) })
+}
+
 pub fn delete_volume(
     cluster: &mut ClusterState,
     actor: &str,
@@ -28,9 +61,7 @@ pub fn delete_volume(
         }
         let message =
             if hosts.is_empty() { "deleted".into() } else { format!("deleted while attached to {hosts}") };
-        cluster.log_event("delete", Some(actor), None, Some(id), message);
-        cluster.start_deletion_fence(id);
-        cluster.remove_volume(id);
+        remove_volume(cluster, Some(actor), id, message);
     }
     let is_fence_pending = cluster.iter_deletion_fences().any(|(fence, _)| fence.has_reference(name));
     let reply = Reply::Deleted(api::Deletion { existed: id.is_some(), is_fence_pending });
@@ -90,8 +121,8 @@ pub fn set_volume(
         return Err(ApiError::new(ErrorKind::InsufficientCapacity, message));
     }
     let accepted = apply_to_existing(cluster, actor, id, |spec| {
-        spec.demotion = request.demotion;
         (spec.owner, spec.claim) = (request.owner.clone(), request.claim.clone());
+        (spec.demotion, spec.snapshot_space) = (request.demotion, request.snapshot_space);
         (spec.shared, spec.max_iops, spec.max_bandwidth) =
             (request.shared, request.max_iops, request.max_bandwidth);
     })?;

@@ -116,6 +116,7 @@ impl ClusterState {
     pub(super) fn index_volume(&mut self, volume: Volume) {
         let record = volume.stored.record.clone();
         self.index.0.volume_names.insert(record.name.clone(), record.id);
+        self.index_references(&record, true);
         if self.record.history.is_before_recovery(record.revision) {
             self.index.0.unconfirmed_volumes.insert(record.id);
         }
@@ -129,6 +130,9 @@ impl ClusterState {
     pub(super) fn unindex_volume(&mut self, volume: &Volume) {
         let record = volume.get_record();
         self.index.0.volume_names.remove(&record.name);
+        self.index_references(record, false);
+        // Its unfinished clones have failed.
+        self.iter_clones(record.uuid).collect::<Vec<_>>().into_iter().for_each(|id| self.work.mark_dirty(id));
         self.index.0.unconfirmed_volumes.remove(&record.id);
         self.index.0.unowned_volumes.remove(&record.id);
         self.adjust_counters(record, volume.health, volume.load_iops, SUBTRACT);
@@ -138,6 +142,10 @@ impl ClusterState {
     pub(super) fn reindex_volume(&mut self, before: &VolumeRecord, after: &VolumeRecord) {
         let Volume { health, load_iops, .. } = *self.volumes[&after.id];
         rename(&mut self.index.0.volume_names, after.id, &before.name, &after.name);
+        if before.uuid != after.uuid || before.fill.is_some() || after.fill.is_some() {
+            self.index_references(before, false);
+            self.index_references(after, true);
+        }
         self.adjust_counters(before, health, load_iops, SUBTRACT);
         self.adjust_counters(after, health, load_iops, ADD);
         if !after.has_same_placement(before) {
@@ -145,6 +153,28 @@ impl ClusterState {
             self.index_placement(after);
         }
         self.refresh_volume(after.id);
+    }
+
+    /// Adds the UUID of `record`, its fill and its link to the parent of a clone, or removes them. The parent's record follows.
+    fn index_references(&mut self, record: &VolumeRecord, is_added: bool) {
+        match is_added {
+            true => self.index.0.volume_uuids.insert(record.uuid, record.id),
+            false => self.index.0.volume_uuids.remove(&record.uuid),
+        };
+        set_membership(&mut self.index.0.fills, record.id, is_added && record.fill.is_some());
+        if let Some(source) = record.get_clone_source() {
+            set_membership(&mut self.index.0.clones, (source.volume_uuid, record.id), is_added);
+            self.index
+                .volume_uuids
+                .get(&source.volume_uuid)
+                .into_iter()
+                .for_each(|id| self.work.mark_dirty(*id));
+        }
+    }
+
+    /// Returns the unfinished clones of the volume `parent`.
+    pub fn iter_clones(&self, parent: uuid::Uuid) -> impl Iterator<Item = VolumeId> {
+        self.index.clones.range((parent, VolumeId(0))..=(parent, VolumeId(u64::MAX))).map(|(_, id)| *id)
     }
 
     fn adjust_counters(

@@ -221,6 +221,7 @@ impl ClusterState {
         }
         if (record.size_bytes, record.is_size_withheld) != (before.size_bytes, before.is_size_withheld)
             || record.attachments != before.attachments
+            || record.fill.is_some() != before.fill.is_some()
         {
             volume.definition_revision = None;
         }

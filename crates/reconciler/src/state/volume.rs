@@ -63,6 +63,8 @@ pub(crate) struct VolumeObservation {
     pub status: Option<TargetStatus>,
     /// The latest list that a target has reported.
     pub snapshots: Option<Vec<voldrain_types::SnapshotStatus>>,
+    /// When the leader may next ask the target for a change of the snapshots of clones.
+    pub next_snapshot_change_at: Timestamp,
     pub replicas: SmallVec<[ReplicaStatus; 3]>,
     /// `None` until a target has reported to this leader. It outlives that target's epoch, run and stream.
     pub lag: Option<super::lagging::ReportedLag>,
@@ -132,7 +134,7 @@ pub(crate) struct Volume {
     pub is_in_store: bool,
     /// The working epoch is in no transaction yet, so another decision can reuse it.
     pub(super) is_epoch_unwritten: bool,
-    /// The revision with its latest size and attachments. `None` until they are in a transaction.
+    /// The revision with its latest size, attachments and start or end of a fill. `None` until they are in a transaction.
     pub definition_revision: Option<StoreRevision>,
 }
 

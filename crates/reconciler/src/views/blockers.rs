@@ -159,6 +159,7 @@ fn describe_volume_state(cluster: &ClusterState, volume: &Volume) -> Option<Stri
     }
     if volume.health == VolumeHealth::Healthy {
         return describe_missing_source(cluster, volume)
+            .or_else(|| crate::fills::describe_fill(cluster, volume))
             .or_else(|| describe_replica_change(cluster, volume))
             .or_else(|| describe_pending_growth(cluster, volume));
     }

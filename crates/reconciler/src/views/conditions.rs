@@ -6,6 +6,7 @@ use voldrain_api::{ApiError, Blocker, Condition, ErrorKind, NodeState, VolumeHea
 use super::blockers::{build_blocker, describe_volume, iter_blockers};
 use super::{is_volume_ready, is_volume_serving};
 use crate::drain::blockers::BlockerCause;
+use crate::fills::{describe_fill, find_fill_error};
 use crate::state::{ClusterState, MoveState, Node, Volume};
 use crate::validation::{find_node, find_nodes, find_volume};
 use crate::{DeletionFence, Reconciler, RecordKey};
@@ -19,6 +20,15 @@ fn build_result(remaining_count: u64, blockers: impl Iterator<Item = Blocker>) -
         remaining_count,
         blockers: blockers.take(sample_size).collect(),
     }
+}
+
+fn check_fill_possible(cluster: &ClusterState, volume: &Volume) -> Result<(), ApiError> {
+    let description = find_fill_error(cluster, volume)
+        .filter(|error| error.is_final)
+        .and_then(|_| describe_fill(cluster, volume));
+    description.map_or(Ok(()), |description| {
+        Err(ApiError::new(ErrorKind::Conflict, format!("volume {}: {description}", volume.get_record().name)))
+    })
 }
 
 impl Reconciler {
@@ -47,13 +57,20 @@ impl Reconciler {
                 let mut waiting = Vec::new();
                 for name in volumes {
                     let volume = &*cluster.volumes[&find_volume(cluster, name)?];
+                    check_fill_possible(cluster, volume)?;
                     waiting.extend((!is_volume_ready(cluster, volume)).then_some(volume));
                 }
                 build_result(waiting.len() as u64, waiting.iter().map(|volume| explain_wait(cluster, volume)))
             }
             Condition::VolumeServing { volume } => {
                 let volume = &cluster.volumes[&find_volume(cluster, volume)?];
-                let is_waiting = !is_volume_serving(cluster, volume);
+                let is_waiting = !is_volume_serving(cluster, volume) || volume.get_record().fill.is_some();
+                build_result(u64::from(is_waiting), std::iter::once_with(|| explain_wait(cluster, volume)))
+            }
+            Condition::VolumeFilled { volume } => {
+                let volume = &cluster.volumes[&find_volume(cluster, volume)?];
+                check_fill_possible(cluster, volume)?;
+                let is_waiting = volume.get_record().fill.is_some() || !is_volume_serving(cluster, volume);
                 build_result(u64::from(is_waiting), std::iter::once_with(|| explain_wait(cluster, volume)))
             }
             Condition::VolumeMoved { volume, node } => {

@@ -1,12 +1,12 @@
 //! Lists the snapshots that targets have reported.
 
 use voldrain_api::{self as api, ApiError, ErrorKind};
-use voldrain_types::{SnapshotKind, SnapshotStatus};
+use voldrain_types::{Snapshot, SnapshotKind, SnapshotStatus};
 
 use super::blockers::describe_volume;
 use crate::Reconciler;
 use crate::state::{ClusterState, Volume};
-use crate::validation::{find_volume, quote_text, reject_argument};
+use crate::validation::{find_snapshot_volume, quote_text, reject_argument};
 
 /// Fails if the volume may have snapshots, and no target has listed them to this leader.
 pub fn get_snapshots<'a>(
@@ -28,11 +28,28 @@ pub fn get_snapshots<'a>(
     }
 }
 
+/// Returns the snapshot whose UUID, or else whose name, is `reference`. Users see no temporary snapshot.
+pub fn find_snapshot<'a>(
+    cluster: &ClusterState,
+    volume: &'a Volume,
+    reference: &str,
+) -> Result<&'a Snapshot, ApiError> {
+    let snapshots = get_snapshots(cluster, volume)?.iter().map(|status| &status.snapshot);
+    let mut snapshots = snapshots.filter(|snapshot| snapshot.kind.is_listed());
+    let by_uuid = snapshots.clone().find(|snapshot| reference.parse() == Ok(snapshot.uuid));
+    by_uuid.or_else(|| snapshots.find(|snapshot| snapshot.name == reference)).ok_or_else(|| {
+        let message =
+            format!("volume {} has no snapshot {}", volume.get_record().name, quote_text(reference));
+        ApiError::new(ErrorKind::NotFound, message)
+    })
+}
+
 pub fn build_snapshot_view(volume: &Volume, status: &SnapshotStatus) -> api::Snapshot {
     let snapshot = &status.snapshot;
     api::Snapshot {
         name: snapshot.name.clone(),
         volume: volume.get_record().name.clone(),
+        volume_uuid: volume.get_record().uuid,
         uuid: snapshot.uuid,
         scheduled: snapshot.kind == SnapshotKind::Scheduled,
         sequence: snapshot.sequence.0,
@@ -62,7 +79,7 @@ impl Reconciler {
     ) -> Result<Vec<api::Snapshot>, ApiError> {
         let cluster = &self.cluster;
         let after = query.after.as_deref().map(parse_cursor).transpose()?.unwrap_or_default();
-        let selected = query.volume.as_deref().map(|name| find_volume(cluster, name)).transpose()?;
+        let selected = query.volume.as_deref().map(|name| find_snapshot_volume(cluster, name)).transpose()?;
         selected.map(|id| get_snapshots(cluster, &cluster.volumes[&id])).transpose()?;
         let all_ids = cluster.index.volume_names.range(after.0.to_owned()..).map(|(_, id)| *id);
         let ids = selected.into_iter().chain(all_ids.take_while(|_| selected.is_none()));

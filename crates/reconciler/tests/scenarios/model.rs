@@ -674,6 +674,7 @@ impl Model {
             committed: None,
             is_stalled: false,
             unproven_replicas: Vec::new(),
+            fill: None,
             can_fetch_blocks: false,
             volume: record.id,
             epoch: record.epoch,

@@ -134,6 +134,7 @@ impl Replica {
                 complete_at,
                 lineage,
                 mut snapshots,
+                fill_progress,
             } if committed <= to.sequence => {
                 // The skip discards the tail, and no other member may have its damaged entries.
                 for known in
@@ -151,7 +152,7 @@ impl Replica {
                 if !context.config.has_safeguard(Safeguard::SkippedSnapshots) {
                     snapshots = self.get_state(context).map_or(snapshots, |state| state.snapshots.clone());
                 }
-                self.submit(context, Record::Skip { to, delta_start, lineage, snapshots });
+                self.submit(context, Record::Skip { to, delta_start, lineage, snapshots, fill_progress });
                 if !context.config.has_safeguard(Safeguard::CatchUp) {
                     self.discard_gaps(context);
                 }

@@ -27,6 +27,7 @@ pub(super) fn summarize_snapshots(state: &ReplicaState, is_resumed: bool) -> Sna
     SnapshotSummary {
         committed: if is_resumed { Vec::new() } else { state.snapshots.clone() },
         released: state.released_snapshots.clone(),
+        fill_progress: state.fill_progress,
         deleted_in_tail: deletions.collect(),
         covered_through: match state.salvage_bounds.filter(|_| !state.gaps.is_empty()) {
             Some(bounds) => bounds.covered_through,

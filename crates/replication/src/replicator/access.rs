@@ -2,9 +2,9 @@
 //!
 //! A new target may contact a replica before that has the record of its epoch. It was a full member
 //! before, so any full member may claim a later epoch, and no pause waits for a record. Only the source of a
-//! switchover opens a session in an earlier one.
+//! switchover opens a session in an earlier one. The nodes of a clone may also read snapshots of its parent.
 
-use voldrain_storage::ReplicaStore;
+use voldrain_storage::{ReplicaStore, ScanMode};
 
 use super::Replicator;
 use crate::message::SessionRequest;
@@ -46,6 +46,12 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             && self.context.store.get_state(volume.replica.id).is_some_and(|state| state.fenced_epoch <= address.epoch)
         {
             return false;
+        }
+        if let Request::Scan { scan, .. } = request
+            && matches!(scan.mode, ScanMode::Snapshot { .. })
+            && record.snapshot_use.clone_nodes.contains(&source)
+        {
+            return true;
         }
         record.find_member(source).is_some_and(|member| match target_epoch {
             Some(epoch) if epoch == record.epoch => source == record.target_node,

@@ -1,7 +1,7 @@
-//! Reads of snapshots for a caller on this node.
+//! Reads of snapshots for a caller on this node, and the data that such a caller supplies to a fill.
 
-use voldrain_storage::{ReplicaStore, ScanMode, SnapshotRead, SnapshotReadError};
-use voldrain_types::{Position, Timestamp, VolumeId};
+use voldrain_storage::{ReplicaStore, ScanMode, SnapshotData, SnapshotRead, SnapshotReadError};
+use voldrain_types::{FillError, Position, Timestamp, VolumeId};
 
 use super::Replicator;
 use crate::Output;
@@ -38,7 +38,7 @@ fn plan_scan(
     Ok(SnapshotScan {
         volume: volume.record.id,
         epoch: volume.record.epoch,
-        sources: list_sources(&volume.record),
+        sources: list_sources(&volume.record.members),
         mode: match read.omits_data {
             true => ScanMode::SnapshotRanges { sequence, after },
             false => ScanMode::Snapshot { sequence, after },
@@ -50,6 +50,18 @@ fn plan_scan(
 }
 
 impl<S: ReplicaStore + 'static> Replicator<S> {
+    /// Answers `Output::FillRead` with a prefix of its blocks. Absent blocks are zeros.
+    pub fn handle_fill_data(
+        &mut self,
+        now: Timestamp,
+        tag: u64,
+        id: VolumeId,
+        result: Result<SnapshotData, FillError>,
+    ) {
+        self.context.now = now;
+        self.with_target(id, |target, env| target.handle_fill_data(env, tag, result));
+    }
+
     /// Reads a prefix of `read.blocks`, which are not empty, from a snapshot of a volume that has a member here.
     /// Exactly one `Output::SnapshotRead` with `tag` follows.
     pub fn read_snapshot(&mut self, now: Timestamp, tag: u64, id: VolumeId, read: SnapshotRead) {

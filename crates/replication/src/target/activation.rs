@@ -14,6 +14,7 @@ use voldrain_storage::{Operation, ReplicaState};
 use voldrain_types::quorum::{LogAnswer, Quorum};
 use voldrain_types::{Member, Position, ReplicaId, SequenceNumber, TargetPhase};
 
+use super::fill::merge_fill_progress;
 use super::log::Log;
 use super::member::{MemberState, SessionState};
 use super::salvage::{list_forked_replicas, list_last_copies, list_unproven_replicas, plan_salvage};
@@ -74,8 +75,13 @@ impl Target {
             return self.open_sessions(env);
         };
         // The local session opens in this same call, so no older epoch can extend the log just read.
-        self.log =
-            Log::new(state.committed, state.lineage.clone(), state.snapshots.clone(), state.tail.clone());
+        self.log = Log::new(
+            state.committed,
+            state.lineage.clone(),
+            state.snapshots.clone(),
+            state.fill_progress,
+            state.tail.clone(),
+        );
         let mode = OpenMode::ResumeAt(self.log.get_last_position());
         for member in self.members.iter_mut() {
             member.try_open(env, mode);
@@ -132,9 +138,13 @@ impl Target {
                     &logs,
                     !env.context.config.has_safeguard(Safeguard::SnapshotCoverage),
                 );
+                let fill_progress = merge_fill_progress(&logs);
                 let start;
                 (start, self.activation.salvaged_positions) = plan_salvage(&logs);
-                self.adopt_log(env, Log::new(start, Default::default(), snapshots, Default::default()));
+                self.adopt_log(
+                    env,
+                    Log::new(start, Default::default(), snapshots, fill_progress, Default::default()),
+                );
                 self.activation.salvaged_replicas =
                     self.record.members.iter().map(|member| member.replica).collect();
             }
@@ -159,6 +169,7 @@ impl Target {
             source.committed,
             source.lineage.clone(),
             source.snapshots.committed.clone(),
+            source.snapshots.fill_progress,
             source.tail_entries.iter().cloned().collect(),
         );
         self.adopt_log(env, log);
@@ -229,6 +240,7 @@ impl Target {
             summary.committed,
             summary.lineage.clone(),
             summary.snapshots.committed.clone(),
+            summary.snapshots.fill_progress,
             Default::default(),
         );
         let lacks_position = |member: &&MemberState| match &member.state {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use voldrain_storage::{Entry, Lineage, Operation};
-use voldrain_types::{Epoch, Position, SequenceNumber, Snapshot};
+use voldrain_types::{Epoch, FillProgress, Position, SequenceNumber, Snapshot};
 
 use crate::ReplicationConfig;
 
@@ -19,6 +19,8 @@ pub(super) struct Log {
     /// Those at `committed`, and whether a commit has changed them since the target last looked.
     pub snapshots: Vec<Snapshot>,
     pub has_snapshot_change: bool,
+    /// The latest one up to `committed`.
+    pub fill_progress: FillProgress,
     pub entries: VecDeque<Entry>,
     data_bytes: usize,
 }
@@ -28,6 +30,7 @@ impl Log {
         committed: Position,
         lineage: Lineage,
         snapshots: Vec<Snapshot>,
+        fill_progress: FillProgress,
         entries: VecDeque<Entry>,
     ) -> Self {
         let sequences = entries.iter().map(|entry| entry.position.sequence.0);
@@ -43,6 +46,7 @@ impl Log {
             lineage,
             snapshots,
             has_snapshot_change: false,
+            fill_progress,
             entries,
             data_bytes,
         }
@@ -107,6 +111,7 @@ impl Log {
             self.data_bytes -= entry.operation.get_data_length();
             self.acknowledged_bytes -= entry.operation.get_data_length();
             self.lineage.advance_position(&mut self.committed, entry.position);
+            entry.update_fill_progress(&mut self.fill_progress);
             let snapshot_count = self.snapshots.len();
             entry.update_snapshots(&mut self.snapshots);
             self.has_snapshot_change |= self.snapshots.len() != snapshot_count;

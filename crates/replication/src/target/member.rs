@@ -412,6 +412,7 @@ impl MemberState {
             complete_at,
             lineage,
             snapshots: log.snapshots.clone(),
+            fill_progress: log.fill_progress,
         }
     }
 

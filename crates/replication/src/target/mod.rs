@@ -9,6 +9,7 @@ mod admission;
 mod demotion;
 mod discards;
 mod env;
+mod fill;
 mod health;
 mod host_io;
 mod latency;
@@ -72,6 +73,7 @@ pub(crate) struct Target {
     activation: Activation,
     log: Log,
     snapshots: Snapshots,
+    filler: Option<Box<fill::Filler>>,
     members: Members,
     demotion: Demotion,
     /// The members that the salvage has given up, until they have answered.
@@ -108,6 +110,7 @@ impl Target {
             activation: Activation::default(),
             log: Log::default(),
             snapshots: Snapshots::default(),
+            filler: None,
             members: Members::default(),
             demotion: Demotion::new(context, &record),
             unfenced_members: (record.lifecycle.get_abandoned_members().iter())
@@ -169,6 +172,14 @@ impl Target {
     }
 
     pub fn get_path_state(&self) -> PathState {
+        match self.get_unfilled_path_state() {
+            PathState::Optimized { .. } if self.record.fill.is_some() => PathState::Inaccessible,
+            state => state,
+        }
+    }
+
+    /// Returns the path state that the volume would have without a fill.
+    fn get_unfilled_path_state(&self) -> PathState {
         match self.stage {
             Stage::AwaitingHandoff(_) => PathState::NonOptimized,
             // A salvage that starts again may merge other blocks, so hosts wait until its history is recorded.
@@ -195,6 +206,7 @@ impl Target {
         env.set_path_state(PathState::Inaccessible);
         self.fail_all_requests(env);
         self.answer_snapshot_requests(env);
+        self.stop_fill(env);
         for mut member in self.members.drain(..) {
             member.close(env, self.log.committed.sequence);
         }
@@ -287,6 +299,7 @@ impl Target {
             while let Some(request) = self.rate_limiter.take_ready_request(env.context.now) {
                 self.queue_request(env, request);
             }
+            self.advance_fill(env);
             self.start_requests(env, Direction::Write);
             self.advance_reads(env);
             if let Admission::HandingOff { requester: Some(requester) } = admission
@@ -337,7 +350,7 @@ impl Target {
         let mut is_waiting = self.check_member_timeouts(env);
         is_waiting |= !self.unfenced_members.is_empty() || self.demotion.has_lagging_member();
         is_waiting |= self.update_reported_position(env);
-        is_waiting |= self.check_snapshot_usage(env);
+        is_waiting |= self.check_snapshot_usage(env) || self.record.fill.is_some();
         is_waiting |= self.probe_lagging_members(env);
         is_waiting |= self.check_request_timeouts(env);
         self.limit_log_depth(env);

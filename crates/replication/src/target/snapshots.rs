@@ -61,7 +61,9 @@ impl Target {
         change: SnapshotChange,
     ) -> Option<SnapshotOutcome> {
         let is_open = match change {
-            SnapshotChange::Create { .. } => self.stage == Stage::Running(Admission::Open),
+            SnapshotChange::Create { .. } => {
+                self.stage == Stage::Running(Admission::Open) && self.record.fill.is_none()
+            }
             SnapshotChange::Delete { .. } => self.can_delete_snapshots(),
         };
         if !is_open
@@ -74,8 +76,7 @@ impl Target {
         let mut snapshots = self.log.snapshots.clone();
         self.log.entries.iter().for_each(|entry| entry.update_snapshots(&mut snapshots));
         let (SnapshotChange::Create { name, .. } | SnapshotChange::Delete { name }) = &change;
-        let existing =
-            snapshots.iter().find(|snapshot| snapshot.name == *name).map(|snapshot| snapshot.sequence);
+        let existing = snapshots.iter().find(|snapshot| snapshot.name == *name);
         let operation = match (change, existing) {
             (SnapshotChange::Create { .. }, None) if snapshots.len() >= MAX_SNAPSHOT_COUNT => {
                 return Some(SnapshotOutcome::LimitExceeded);
@@ -93,7 +94,12 @@ impl Target {
                     size_bytes,
                 }))
             }
-            (SnapshotChange::Delete { .. }, Some(sequence)) => Operation::DeleteSnapshot(sequence),
+            (SnapshotChange::Delete { .. }, Some(snapshot))
+                if self.record.is_snapshot_pinned(snapshot.uuid) =>
+            {
+                return Some(SnapshotOutcome::Unavailable);
+            }
+            (SnapshotChange::Delete { .. }, Some(snapshot)) => Operation::DeleteSnapshot(snapshot.sequence),
             (SnapshotChange::Create { .. }, Some(_)) | (SnapshotChange::Delete { .. }, None) => {
                 Operation::StartEpoch
             }

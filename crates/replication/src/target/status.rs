@@ -42,6 +42,7 @@ impl Target {
             committed: self.reported_position.map(|(position, _)| position),
             is_stalled: self.stage == Stage::Running(Admission::Stalled),
             snapshots: self.snapshots.list.clone(),
+            fill: self.build_fill_status(),
             unproven_replicas: self.activation.unproven_replicas.clone(),
             can_fetch_blocks: phase == TargetPhase::Restoring && self.can_fetch_blocks,
         };

@@ -55,7 +55,7 @@ fn build_session_request([volume, replica, epoch, session]: [u64; 4], body: Sess
     Request::Session { address, session: SessionId(session), body }
 }
 
-/// A peer with a version before 3 would ignore what a message says about snapshots.
+/// A peer with a version before 3 would ignore what a message says about snapshots or fills.
 fn select_min_version(has_snapshots: bool) -> u16 {
     if has_snapshots { 3 } else { MIN_PROTOCOL_VERSION }
 }
@@ -70,9 +70,14 @@ impl WireMessage for Request {
         let Self::Session { body, .. } = self else { return MIN_PROTOCOL_VERSION };
         select_min_version(match body {
             SessionRequest::Append { entry, .. } => {
-                matches!(entry.operation, Operation::CreateSnapshot(_) | Operation::DeleteSnapshot(_))
+                matches!(
+                    entry.operation,
+                    Operation::CreateSnapshot(_) | Operation::DeleteSnapshot(_) | Operation::FillProgress(_)
+                )
             }
-            SessionRequest::Skip { snapshots, .. } => !snapshots.is_empty(),
+            SessionRequest::Skip { snapshots, fill_progress, .. } => {
+                !snapshots.is_empty() || fill_progress.id > 0
+            }
             body => matches!(body, SessionRequest::ReleaseSnapshot(_)),
         })
     }

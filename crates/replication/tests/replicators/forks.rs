@@ -31,7 +31,16 @@ fn create_fork(lost_write_count: usize, has_lineage: bool) -> Cluster {
         let last = store.get_state(replica).unwrap().get_last_position();
         let to = Position { epoch: Epoch(2), sequence: SequenceNumber(last.sequence.0 + 10) };
         let lineage = Lineage { epoch_ends: Vec::from_iter(has_lineage.then_some(last)) };
-        store.submit_record(replica, Record::Skip { to, delta_start: None, lineage, snapshots: Vec::new() });
+        store.submit_record(
+            replica,
+            Record::Skip {
+                to,
+                delta_start: None,
+                lineage,
+                snapshots: Vec::new(),
+                fill_progress: Default::default(),
+            },
+        );
         let progress = Some(Gap { blocks: ALL_BLOCKS, after: to.sequence });
         store.submit_record(replica, Record::Install { extents: Vec::new(), progress, source: None });
         cluster.replicators[node as usize] = start_replicator(node, build_config(), store);
@@ -132,7 +141,13 @@ fn make_node_1_a_delta(cluster: &mut Cluster) {
     store.create_replica(replica, VolumeId(0));
     store.submit_record(
         replica,
-        Record::Skip { to, delta_start: Some(start), lineage: Lineage::default(), snapshots: Vec::new() },
+        Record::Skip {
+            to,
+            delta_start: Some(start),
+            lineage: Lineage::default(),
+            snapshots: Vec::new(),
+            fill_progress: Default::default(),
+        },
     );
     let progress = Some(Gap { blocks: ALL_BLOCKS, after: to.sequence });
     store.submit_record(replica, Record::Install { extents: Vec::new(), progress, source: None });

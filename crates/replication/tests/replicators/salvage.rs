@@ -96,7 +96,13 @@ impl Cluster {
         let store = self.replicators[node].get_store_mut();
         store.submit_record(
             ReplicaId(node as u64),
-            Record::Skip { to, delta_start: None, lineage, snapshots: Vec::new() },
+            Record::Skip {
+                to,
+                delta_start: None,
+                lineage,
+                snapshots: Vec::new(),
+                fill_progress: Default::default(),
+            },
         );
     }
 
@@ -159,7 +165,13 @@ fn delta_without_a_recorded_start_covers_no_block_of_a_corrupt_leaf() {
     store.create_replica(replica, VolumeId(0));
     store.submit_record(
         replica,
-        Record::Skip { to, delta_start: Some(to), lineage: state.lineage, snapshots: Vec::new() },
+        Record::Skip {
+            to,
+            delta_start: Some(to),
+            lineage: state.lineage,
+            snapshots: Vec::new(),
+            fill_progress: Default::default(),
+        },
     );
     cluster.replicators[0] = start_replicator(0, build_config(), store);
     let delta =
@@ -341,7 +353,13 @@ fn restore_keeps_the_intact_blocks_of_a_damaged_tail_that_precedes_its_delta() {
         store.create_replica(replica, VolumeId(0));
         store.submit_record(
             replica,
-            Record::Skip { to, delta_start: Some(to), lineage: lineage.clone(), snapshots: Vec::new() },
+            Record::Skip {
+                to,
+                delta_start: Some(to),
+                lineage: lineage.clone(),
+                snapshots: Vec::new(),
+                fill_progress: Default::default(),
+            },
         );
         cluster.replicators[node] = start_replicator(node as u32, build_config(), store);
         let member = &mut cluster.records[0].members[node];
@@ -525,7 +543,13 @@ fn two_members_that_have_copied_different_lost_blocks_do_not_wait_for_each_other
         let (mut store, replica) = (open_store(&cluster.disks[node as usize].clone_disk()), ReplicaId(node));
         store.submit_record(
             replica,
-            Record::Skip { to, delta_start: None, lineage: state.lineage.clone(), snapshots: Vec::new() },
+            Record::Skip {
+                to,
+                delta_start: None,
+                lineage: state.lineage.clone(),
+                snapshots: Vec::new(),
+                fill_progress: Default::default(),
+            },
         );
         let extents = vec![Extent { blocks: node - 1..node, stamp, content: ExtentContent::Corrupt }];
         let progress = Some(Gap { blocks: node - 1..node, after: stamp });
@@ -551,7 +575,13 @@ fn comparison_of_a_delta_of_release_0_2_0_reads_no_earlier_block() {
     store.create_replica(replica, VolumeId(0));
     store.submit_record(
         replica,
-        Record::Skip { to: start, delta_start: Some(start), lineage, snapshots: Vec::new() },
+        Record::Skip {
+            to: start,
+            delta_start: Some(start),
+            lineage,
+            snapshots: Vec::new(),
+            fill_progress: Default::default(),
+        },
     );
     let data = Bytes::from(vec![8; BLOCK_SIZE]);
     for first_block in [0, 1023] {

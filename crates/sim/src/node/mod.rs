@@ -81,6 +81,7 @@ impl NodeProcess {
             window_entry_count: environment.settings.window_entry_count,
             min_window_bytes: environment.settings.min_window_bytes.unwrap_or(default_window_bytes),
             copy_bytes: 16 << 10,
+            fill_progress_interval: Duration::from_millis(5),
             busy_bytes_per_second: 4 << 20,
             removed_safeguard: environment.settings.removed_safeguard,
             ..ReplicationConfig::new(run, shard_index, shard_count)

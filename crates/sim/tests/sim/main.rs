@@ -7,6 +7,7 @@ mod cold_starts;
 mod congestion;
 mod demotion;
 mod disk_loss;
+mod fills;
 mod forks;
 mod gray_failures;
 mod histories;

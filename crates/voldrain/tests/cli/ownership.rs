@@ -24,6 +24,7 @@ async fn volumes_identity_uses_only_its_own_volumes_until_an_admin_gives_it_anot
     workspace.run_ok("create volume infrastructure --size 1MiB").await;
     workspace.write_file("image", [1; 4096]);
     workspace.write_file("db.yaml", "volumes: [{name: own, size: 1MiB}, {name: db, size: 2MiB}]");
+    let uuid = workspace.get_json("get volumes db").await[0]["uuid"].as_str().unwrap().to_owned();
     let changes = [
         "import db image",
         "export db copy",
@@ -33,6 +34,11 @@ async fn volumes_identity_uses_only_its_own_volumes_until_an_admin_gives_it_anot
         "apply -f db.yaml",
         "verify db",
         "create snapshot tuesday --volume db",
+        "create volume first-clone --from-snapshot db@monday",
+        "create volume second-clone --from-volume db",
+        &format!("create volume third-clone --from-snapshot {uuid}@monday"),
+        "revert db --to monday",
+        &format!("delete snapshot {uuid}@tuesday"),
         "delete snapshot db@monday",
         "delete volume db --force",
     ];

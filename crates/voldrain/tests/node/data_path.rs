@@ -83,6 +83,8 @@ impl ScriptedCluster {
             attachments: vec![Attachment { host: HostId(6), nsid: 1 }],
             lifecycle: if epoch > Epoch(1) { Lifecycle::Active } else { Lifecycle::Creating },
             deferrable_replica: None,
+            fill: None,
+            snapshot_use: Default::default(),
             allows_demotion: false,
             lagging_nodes: Vec::new(),
             is_size_withheld: false,

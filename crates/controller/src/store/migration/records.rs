@@ -190,6 +190,8 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         verified_at_ms: 0,
         has_strong_checksums: false,
         is_demotion_pending: false,
+        source: None,
+        is_kept_for_snapshots: false,
         mismatched_block_count: 0,
         record: Arc::new(record.convert(revision)),
         previous_targets: volume.previous_targets,

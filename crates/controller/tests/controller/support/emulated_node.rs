@@ -194,6 +194,7 @@ fn build_target_status(record: &VolumeRecord, is_new_epoch: bool) -> TargetStatu
         committed: None,
         is_stalled: false,
         unproven_replicas: Vec::new(),
+        fill: None,
         can_fetch_blocks: false,
         volume: record.id,
         epoch: record.epoch,

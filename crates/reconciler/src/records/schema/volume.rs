@@ -18,6 +18,8 @@ define_schema! {
         200 => is_demotion_pending: bool,
         23 => verified_at_ms: u64,
         220 => has_strong_checksums: bool,
+        221 => source: Option<VolumeSource>,
+        222 => is_kept_for_snapshots: bool,
         24 => mismatched_block_count: u64,
         4 => unfinished_replicas: Vec<u64>,
         35 => required_since: Vec<MemberVersion>,
@@ -27,6 +29,11 @@ define_schema! {
         120 => unused_epoch: Option<u64>,
         70 => detached_hosts: DetachedHosts,
         260 => outage_before_epoch: Option<u64>,
+    }
+
+    oneof VolumeSource for voldrain_api::VolumeSource {
+        1 => Snapshot(String),
+        2 => Volume(String),
     }
 
     message ReplicaMove for crate::ReplicaMove {
@@ -68,6 +75,8 @@ define_schema! {
         40 => deferrable_replica: Option<u64>,
         200 => allows_demotion: bool,
         201 => lagging_nodes: Vec<u32>,
+        220 => fill: Option<Fill>,
+        221 => snapshot_use: OrDefault<SnapshotUse>,
         81 => min_position: Position,
         flatten lifecycle {
             15 => is_initialized: bool,
@@ -78,6 +87,34 @@ define_schema! {
             70 => has_unfenced_target: bool,
             82 => accepts_unproven_replicas: bool,
         }
+    }
+
+    message Fill for voldrain_types::Fill {
+        1 => id: u64,
+        2 => source: FillSource,
+    }
+
+    oneof FillSource for voldrain_types::FillSource {
+        1 => Revert { 1 => snapshot: Bytes, },
+        2 => Clone(CloneSource),
+        3 => External(String),
+        4 => Cancelled,
+    }
+
+    message CloneSource for voldrain_types::CloneSource {
+        1 => volume: u64,
+        2 => volume_uuid: Bytes,
+        3 => snapshot: Bytes,
+        4 => position: Option<Position>,
+        5 => size_bytes: u64,
+        6 => members: Vec<Member>,
+    }
+
+    message SnapshotUse for voldrain_types::SnapshotUse {
+        1 => pinned_snapshots: Vec<Bytes>,
+        2 => clone_nodes: Vec<u32>,
+        3 => space_bytes: Option<u64>,
+        4 => reserved_bytes: u64,
     }
 
     message RateLimits for voldrain_types::RateLimits {

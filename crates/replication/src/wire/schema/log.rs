@@ -29,6 +29,12 @@ define_schema! {
         },
         220 => CreateSnapshot(Snapshot),
         221 => DeleteSnapshot(u64),
+        222 => FillProgress(FillProgress),
+    }
+
+    message FillProgress for voldrain_types::FillProgress {
+        1 => id: u64,
+        2 => next_block: u64,
     }
 
     message Snapshot for voldrain_types::Snapshot {

@@ -2,7 +2,7 @@
 
 use voldrain_schema::{DecodeError, Scalar, define_schema};
 
-use super::log::{Entry, Lineage, Position, Snapshot};
+use super::log::{Entry, FillProgress, Lineage, Position, Snapshot};
 use crate::message::{self, SessionId};
 
 define_schema! {
@@ -19,6 +19,7 @@ define_schema! {
             4 => complete_at: u64,
             5 => lineage: Lineage,
             220 => snapshots: Vec<Snapshot>,
+            221 => fill_progress: OrDefault<FillProgress>,
         },
         4 => Append {
             1 => entry: Entry,
@@ -77,6 +78,7 @@ define_schema! {
         2 => released: Vec<u64>,
         3 => deleted_in_tail: Vec<u64>,
         4 => covered_through: u64,
+        5 => fill_progress: OrDefault<FillProgress>,
     }
 
     message SalvageBounds for voldrain_storage::SalvageBounds {

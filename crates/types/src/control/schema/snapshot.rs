@@ -1,4 +1,4 @@
-//! The snapshots of volumes, and their creation and deletion.
+//! The snapshots of volumes, their creation and deletion, and fills.
 
 use voldrain_schema::define_schema;
 
@@ -27,6 +27,21 @@ define_schema! {
 
     message SnapshotList for crate::SnapshotList {
         1 => snapshots: Vec<SnapshotStatus>,
+    }
+
+    message FillProgress for crate::FillProgress {
+        1 => id: u64,
+        2 => next_block: u64,
+    }
+
+    message FillError for crate::FillError {
+        1 => message: String,
+        2 => is_final: bool,
+    }
+
+    message FillStatus for crate::FillStatus {
+        1 => progress: FillProgress,
+        2 => error: Option<FillError>,
     }
 
     oneof SnapshotChange for crate::SnapshotChange {

@@ -27,6 +27,8 @@ define_schema! {
         40 => deferrable_replica: Option<u64>,
         200 => allows_demotion: bool,
         201 => lagging_nodes: Vec<u32>,
+        220 => fill: Option<Fill>,
+        221 => snapshot_use: OrDefault<SnapshotUse>,
         81 => min_position: Position,
         flatten lifecycle {
             15 => is_initialized: bool,
@@ -37,6 +39,34 @@ define_schema! {
             70 => has_unfenced_target: bool,
             82 => accepts_unproven_replicas: bool,
         }
+    }
+
+    message Fill for crate::Fill {
+        1 => id: u64,
+        2 => source: FillSource,
+    }
+
+    oneof FillSource for crate::FillSource {
+        1 => Revert { 1 => snapshot: Bytes, },
+        2 => Clone(CloneSource),
+        3 => External(String),
+        4 => Cancelled,
+    }
+
+    message CloneSource for crate::CloneSource {
+        1 => volume: u64,
+        2 => volume_uuid: Bytes,
+        3 => snapshot: Bytes,
+        4 => position: Option<Position>,
+        5 => size_bytes: u64,
+        6 => members: Vec<Member>,
+    }
+
+    message SnapshotUse for crate::SnapshotUse {
+        1 => pinned_snapshots: Vec<Bytes>,
+        2 => clone_nodes: Vec<u32>,
+        3 => space_bytes: Option<u64>,
+        4 => reserved_bytes: u64,
     }
 
     message RateLimits for crate::RateLimits {
