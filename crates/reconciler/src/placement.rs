@@ -307,8 +307,9 @@ pub fn build_placement(
         .member_failures
         .iter()
         .filter(|(_, failures)| failures.count_failures(cluster.now) > 0);
+    let reserved_bytes = if is_full { volume.get_record().snapshot_use.reserved_bytes } else { 0 };
     let placement = Placement {
-        size_bytes: volume.get_record().size_bytes,
+        size_bytes: volume.get_record().size_bytes + reserved_bytes,
         unwritten_bytes: 0,
         is_delta: !is_full,
         is_optional: false,
@@ -325,7 +326,8 @@ pub fn build_placement(
     };
     // A full replica gets room for a pending growth, unless no node has that much.
     let pending_size_bytes = volume.stored.pending_size_bytes.filter(|_| is_full);
-    let grown = pending_size_bytes.map(|size_bytes| Placement { size_bytes, ..placement.clone() });
+    let grown = pending_size_bytes
+        .map(|size_bytes| Placement { size_bytes: size_bytes + reserved_bytes, ..placement.clone() });
     let nodes = cluster.index.node_ids.iter().copied();
     grown
         .filter(|grown| find_best_node(cluster, grown, &Reservations::default(), nodes).is_some())

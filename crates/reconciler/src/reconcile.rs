@@ -260,6 +260,7 @@ impl Reconciler {
             crate::demotion::reconcile_volume(cluster, id);
             self.membership.reconcile_volume(cluster, id);
             crate::growth::reconcile_volume(cluster, id);
+            crate::snapshot_space::reconcile_volume(cluster, id);
             message = crate::fills::reconcile_volume(cluster, id);
             is_expired = self.commands.snapshots.is_volume_expired(cluster, id);
             // The failover and the membership both set it, so only a change over the whole pass ever settles.

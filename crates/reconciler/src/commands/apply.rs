@@ -241,10 +241,10 @@ fn plan_update(
         };
         // The replica moves first, so some other node must have the capacity.
         let mut placement = build_move_placement(cluster, &cluster.volumes[&id], member.node);
-        placement.size_bytes = spec.size.0;
+        placement.size_bytes = spec.size.0 + record.snapshot_use.reserved_bytes;
         placement.excluded_nodes.extend_from_slice(&destinations);
         let destination = choose_node(cluster, &placement, &claims.nodes).ok_or(error)?;
-        claims.nodes.reserve_bytes(destination, spec.size.0);
+        claims.nodes.reserve_bytes(destination, placement.size_bytes);
         destinations.push(destination.node);
     }
     Ok(Step::Update(id))

@@ -149,6 +149,9 @@ impl SnapshotCommands {
             let message = format!("volume {} can have no new snapshot now: {cause}", request.volume);
             return Err(ApiError::new(ErrorKind::Conflict, message));
         }
+        if find_snapshot(cluster, &cluster.volumes[&volume], &request.name).is_err() {
+            crate::snapshot_space::check_snapshot_capacity(cluster, &cluster.volumes[&volume])?;
+        }
         self.enable_snapshots(cluster).map_err(|message| ApiError::new(ErrorKind::Conflict, message))?;
         let uuid = uuid::Builder::from_random_bytes(cluster.rng.random()).into_uuid();
         let change = SnapshotChange::Create {

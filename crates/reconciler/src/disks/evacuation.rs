@@ -42,7 +42,7 @@ impl Evacuations {
 /// Returns the other disk of the member's node on which it can be rebuilt.
 pub fn find_other_disk(node: &Node, volume: &Volume, member: &Member) -> Option<DiskKey> {
     let placement = Placement {
-        size_bytes: volume.get_record().size_bytes,
+        size_bytes: volume.get_record().get_allocated_bytes(),
         is_delta: !member.is_full(),
         excluded_disk: Some(member.disk),
         ..Placement::default()

@@ -59,7 +59,7 @@ impl<'a> MovePlanner<'a> {
     }
 
     fn count_move(&mut self, volume: &Volume, source: NodeId, destination: NodeId) {
-        self.reservations.release_bytes(source, volume.get_record().size_bytes);
+        self.reservations.release_bytes(source, volume.get_record().get_allocated_bytes());
         for node in [source, destination] {
             *self.move_counts.entry(node).or_default() += 1;
         }
@@ -68,7 +68,7 @@ impl<'a> MovePlanner<'a> {
     fn add_move(&mut self, volume: &Volume, source: NodeId, destination: Location, reason: &'static str) {
         let record = volume.get_record();
         self.count_move(volume, source, destination.node);
-        self.reservations.reserve_bytes(destination, record.size_bytes);
+        self.reservations.reserve_bytes(destination, record.get_allocated_bytes());
         self.planned_volumes.insert(record.id);
         self.moves.push(PlannedReplicaMove { volume: record.id, source, destination, reason });
     }
@@ -157,8 +157,9 @@ impl<'a> MovePlanner<'a> {
         mean: f64,
     ) -> Option<(&'a Volume, Location)> {
         let (cluster, source_fill) = (self.cluster, self.reservations.get_fill(source, 0));
-        let get_new_fill =
-            |volume: &Volume| self.reservations.get_fill(destination, volume.get_record().size_bytes);
+        let get_new_fill = |volume: &Volume| {
+            self.reservations.get_fill(destination, volume.get_record().get_allocated_bytes())
+        };
         let find_location = |volume: &'a Volume| {
             if get_new_fill(volume) >= source_fill || !self.can_move(volume) {
                 return None;
@@ -173,7 +174,8 @@ impl<'a> MovePlanner<'a> {
             (penalty <= source_penalty).then_some((volume, location))
         };
         let is_within_tolerance = |volume: &&Volume| {
-            let share = volume.get_record().size_bytes as f64 / source.record.capacity_bytes as f64;
+            let share =
+                volume.get_record().get_allocated_bytes() as f64 / source.record.capacity_bytes as f64;
             get_new_fill(volume) <= mean * (1.0 + TOLERANCE)
                 && source_fill - share >= mean * (1.0 - TOLERANCE)
         };

@@ -208,7 +208,9 @@ fn move_replica_for_growth(cluster: &mut ClusterState, id: VolumeId) {
     let Some(size_bytes) = volume.stored.pending_size_bytes else { return };
     let sources = list_nodes_without_space(cluster, volume, size_bytes, &Reservations::default());
     let Some(&source) = sources.first() else { return };
-    if build_move_placement(cluster, volume, source).size_bytes == size_bytes {
+    if build_move_placement(cluster, volume, source).size_bytes
+        == size_bytes + volume.get_record().snapshot_use.reserved_bytes
+    {
         start_replica_move(cluster, id, source, &[], "the volume grows beyond the node's free capacity");
     }
     cluster.work.set_timer(id, cluster.now + background::RETRY_INTERVAL);

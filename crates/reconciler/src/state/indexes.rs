@@ -48,8 +48,8 @@ fn count_member(
 ) {
     let disk = index.disks.entry(member.disk).or_default();
     if member.is_full() || member.is_backfilling() {
-        adjust(&mut index.allocated_bytes, record.size_bytes);
-        adjust(&mut disk.allocated_bytes, record.size_bytes);
+        adjust(&mut index.allocated_bytes, record.get_allocated_bytes());
+        adjust(&mut disk.allocated_bytes, record.get_allocated_bytes());
     } else {
         adjust(&mut index.delta_bytes, record.size_bytes);
         adjust(&mut disk.delta_bytes, record.size_bytes);

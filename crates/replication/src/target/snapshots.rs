@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use voldrain_storage::Operation;
 use voldrain_types::{
-    MAX_SNAPSHOT_COUNT, Member, SequenceNumber, Snapshot, SnapshotChange, SnapshotList, SnapshotOutcome,
-    SnapshotStatus, Timestamp,
+    MAX_SNAPSHOT_COUNT, Member, SequenceNumber, Snapshot, SnapshotChange, SnapshotKind, SnapshotList,
+    SnapshotOutcome, SnapshotStatus, Timestamp,
 };
 
 use super::{Admission, Stage, Target, TargetEnv};
@@ -34,7 +34,7 @@ struct PendingRequest {
 #[derive(Default)]
 pub(super) struct Snapshots {
     requests: VecDeque<PendingRequest>,
-    /// What members have released. The log must delete them, because their versions are gone there.
+    /// What the log must delete: the snapshots that have expired, or whose versions a member has released.
     released: Vec<SequenceNumber>,
     /// See `TargetStatus::snapshots`.
     pub list: Option<Arc<SnapshotList>>,
@@ -186,6 +186,28 @@ impl Target {
         self.has_status_change = true;
     }
 
+    /// Deletes the snapshots of backups while a write waits for a full disk, and the oldest scheduled ones while those exceed
+    /// the volume's snapshot space. The newest scheduled one stays.
+    fn expire_snapshots(&mut self, list: &SnapshotList) {
+        let list_kind = |kind| list.snapshots.iter().filter(move |status| status.snapshot.kind == kind);
+        let is_disk_full = self.members.iter_awaited().any(|member| member.is_waiting_for_space);
+        let mut total_bytes = 0;
+        let scheduled = list_kind(SnapshotKind::Scheduled).rev().enumerate().filter_map(|(index, status)| {
+            total_bytes += status.used_bytes;
+            (index > 0 && total_bytes > self.record.get_snapshot_space()).then_some(status)
+        });
+        let expired = scheduled.chain(list_kind(SnapshotKind::Temporary).filter(|_| is_disk_full));
+        for SnapshotStatus { snapshot, .. } in expired {
+            if !self.record.is_snapshot_pinned(snapshot.uuid)
+                && !self.snapshots.released.contains(&snapshot.sequence)
+            {
+                tracing::info!(volume = %self.record.name, snapshot = %snapshot.name, "deleting a snapshot for its space");
+                self.snapshots.released.push(snapshot.sequence);
+                self.has_status_change = true;
+            }
+        }
+    }
+
     /// Reports the space of the snapshots if it has changed enough. Returns whether it may still change.
     pub(super) fn check_snapshot_usage(&mut self, env: &TargetEnv) -> bool {
         let Some(listed) = self.snapshots.list.clone().filter(|list| !list.snapshots.is_empty()) else {
@@ -195,6 +217,7 @@ impl Target {
         if now >= self.snapshots.checked_at + USAGE_CHECK_INTERVAL {
             self.snapshots.checked_at = now;
             let list = self.build_snapshot_list(env);
+            self.expire_snapshots(&list);
             let is_due = sum_used_bytes(&list).abs_diff(sum_used_bytes(&listed))
                 > sum_used_bytes(&listed) / USAGE_CHANGE_DIVISOR
                 || now >= self.committed_at + USAGE_CHECK_INTERVAL

@@ -1,4 +1,4 @@
-//! `Replicator::read_snapshot`.
+//! `Replicator::read_snapshot`, and the snapshots that a target deletes for their space.
 
 use uuid::Uuid;
 use voldrain_storage::{ExtentContent, SnapshotRead, SnapshotReadError};
@@ -37,16 +37,19 @@ impl Cluster {
         self.run_for(10 * MILLISECOND);
     }
 
-    fn create_snapshot(&mut self, number: u128) -> Position {
-        let (uuid, name) = (Uuid::from_u128(number), number.to_string());
-        self.change_snapshots(SnapshotChange::Create {
-            uuid,
-            name,
-            created_at_ms: 0,
-            kind: SnapshotKind::Manual,
-        });
+    fn list_snapshots(&self) -> Vec<Snapshot> {
         let status = self.target_statuses.iter().rfind(|status| status.volume == VolumeId(0)).unwrap();
-        status.snapshots.as_ref().unwrap().snapshots.last().unwrap().snapshot.get_position()
+        status.snapshots.as_ref().unwrap().snapshots.iter().map(|status| status.snapshot.clone()).collect()
+    }
+
+    fn create_snapshot(&mut self, number: u128) -> Position {
+        self.create_snapshot_of_kind(number, SnapshotKind::Manual)
+    }
+
+    fn create_snapshot_of_kind(&mut self, number: u128, kind: SnapshotKind) -> Position {
+        let (uuid, name) = (Uuid::from_u128(number), number.to_string());
+        self.change_snapshots(SnapshotChange::Create { uuid, name, created_at_ms: 0, kind });
+        self.list_snapshots().last().unwrap().get_position()
     }
 
     fn read_snapshot(&mut self, node: usize, mut read: SnapshotRead) -> Result<Blocks, SnapshotReadError> {
@@ -146,4 +149,40 @@ fn replica_that_lists_a_snapshot_and_lacks_its_blocks_reads_them_from_another() 
     assert_eq!(cluster.read_snapshot(2, build_read(1)), Err(SnapshotReadError::Unavailable));
     cluster.refusing_indexes.clear();
     assert_eq!(cluster.read_snapshot(2, build_read(1)), Ok(vec![(0, 1), (1, 1)]));
+}
+
+#[test]
+fn oldest_scheduled_snapshots_expire_beyond_the_snapshot_space_unless_they_are_pinned() {
+    let mut cluster = Cluster::start();
+    cluster.records[0].snapshot_use.space_bytes = Some(5 << 19);
+    cluster.records[0].snapshot_use.pinned_snapshots = vec![Uuid::from_u128(3)];
+    cluster.send_records();
+    cluster.write_value(0..256, 9);
+    for number in 1..=5 {
+        cluster.create_snapshot_of_kind(
+            number,
+            if number == 1 { SnapshotKind::Manual } else { SnapshotKind::Scheduled },
+        );
+        cluster.write_value(0..256, number as u8);
+    }
+    cluster.replicators[0].get_store_mut().request_checkpoint();
+    cluster.run_for(5000 * MILLISECOND);
+    let names = Vec::from_iter(cluster.list_snapshots().into_iter().map(|snapshot| snapshot.name));
+    assert_eq!(names, ["1", "3", "4", "5"]);
+}
+
+#[test]
+fn snapshot_of_a_backup_gives_way_to_a_write_on_a_full_disk() {
+    let mut cluster = Cluster::start();
+    (0..64).for_each(|index| cluster.write_value(index * 256..(index + 1) * 256, 1));
+    cluster.create_snapshot_of_kind(1, SnapshotKind::Temporary);
+    cluster.disks[1].set_full(true);
+    for index in 0..64 {
+        let write = HostOperation::Write { offset_bytes: index << 20, data: vec![2; 1 << 20].into() };
+        assert!(
+            (0..20).any(|_| matches!(cluster.run_request(write.clone()), Some(Ok(_)))),
+            "write {index} waits"
+        );
+    }
+    assert_eq!(cluster.list_snapshots(), []);
 }

@@ -134,6 +134,18 @@ fn resync_brings_the_snapshots_that_were_created_and_drops_those_that_were_delet
 }
 
 #[test]
+fn rebuild_on_an_empty_disk_brings_every_snapshot() {
+    check_snapshot_safeguards(&[Safeguard::OlderVersions], |world| {
+        write_between_snapshots(world, &["first", "second"])?;
+        make_node_2_stale(world)?;
+        world.erase_disk(2);
+        world.start_node(2);
+        wait_for_all_replicas(world)?;
+        world.wait_for_intact_snapshots()
+    });
+}
+
+#[test]
 fn restore_takes_snapshots_from_a_stale_replica_and_a_delta() {
     check_snapshot_safeguards(&[Safeguard::OlderVersions], |world| {
         write_between_snapshots(world, &["before"])?;

@@ -67,3 +67,23 @@ async fn bad_names_and_a_snapshot_beyond_the_limit_are_refused() {
     workspace.run_ok("delete volume v --force").await;
     assert_eq!(workspace.get_json("get snapshots").await, json!([]));
 }
+
+#[tokio::test]
+async fn snapshots_reserve_capacity_until_the_last_one_is_deleted() {
+    let workspace = Workspace::with_cluster("--nodes 3 --node-capacity 100MiB").await;
+    workspace.run_ok("create volume v --size 90MiB").await;
+    workspace.run("create snapshot a --volume v").await.expect_error("--snapshot-space");
+    workspace.run_ok("set volume v --snapshot-space 8MiB").await;
+    workspace.run_ok("create snapshot a --volume v").await;
+    let wait_for_reservation = async |expected_bytes: u64| {
+        let is_reserved = async || {
+            workspace.get_json("get volumes v").await[0]["snapshot_reserved_bytes"] == expected_bytes
+        };
+        wait_until("the reservation follows the snapshots", is_reserved).await
+    };
+    wait_for_reservation(8 << 20).await;
+    workspace.run("create volume w --size 4MiB").await.expect_error("free capacity");
+    workspace.run_ok("delete snapshot v@a").await;
+    wait_for_reservation(0).await;
+    workspace.run_ok("create volume w --size 4MiB").await;
+}
