@@ -34,6 +34,10 @@ against the fleet's lowest of the last 30 s. A new suspicion must still exceed 1
 These ran on four shared cores, with the data on tmpfs. The fix was a test build, and 0.4.0 its release build.
 A fleet that is late in most rounds for over 30 s, or throughout the settle time, still hides a disk that is no slower than the rest.
 
-**Tests.** `slow_disk_holds_the_rollout_while_the_others_*`, `stall_of_the_whole_fleet_does_not_clear_a_slow_disk`, `heavy_noise_or_a_lasting_slowdown_*`,
+**Third find.** The test with 30 nodes failed once more, in a CI run whose other jobs shared its disk and its cores. A shortage of CPU was the first guess, and was wrong: with the cluster on two cores the median disk was never late, in three runs.
+A writer on the same throttled file system made the median disk 21 to 25 ms late and the slow one 47 to 70 ms. That ratio is at the threshold of 2, and an idle node's lower quartile is often 0, so one round could clear the suspicion. None of those three runs released a wave, so the cause of that failure is an inference.
+Contention adds time and does not multiply it. A suspected disk now also stays so while its requests take 10 ms longer than the median disk's. Keeping the quiet reference for good was rejected, because a lasting slowdown of all disks would then hold a rollout without end.
+
+**Tests.** `lasting_contention_on_every_disk_does_not_clear_a_slow_disk`, `slow_disk_holds_the_rollout_while_the_others_*`, `stall_of_the_whole_fleet_does_not_clear_a_slow_disk`, `heavy_noise_or_a_lasting_slowdown_*`,
 `slow_disk_on_a_noisy_fleet_holds_the_rollout_until_it_is_fast`, and `noise_on_every_disk_does_not_delay_a_wave`
 against needless holds.

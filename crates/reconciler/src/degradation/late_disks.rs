@@ -63,6 +63,13 @@ impl Sample {
         })
     }
 
+    /// Returns the evidence, if each request takes `LATE_DISK_LATENCY` longer than on `reference`. Contention adds the
+    /// same time to every disk, which lowers their ratio and keeps their difference.
+    fn find_excess(self, reference: Self, disk: DiskKey) -> Option<Evidence> {
+        let excess_us = self.late_time_per_request_us - reference.late_time_per_request_us;
+        self.find_evidence(reference, 1.0, disk).filter(|_| excess_us >= LATE_DISK_LATENCY.as_micros() as f64)
+    }
+
     /// Returns the evidence, if it is late in absolute terms and over `factor` times as late as `reference`.
     fn find_evidence(self, reference: Self, factor: f64, disk: DiskKey) -> Option<Evidence> {
         let Self { late_share, late_time_per_request_us: late_time_us, .. } = self;
@@ -147,6 +154,7 @@ impl LateDiskDetector {
                 || history.suspicion.is_some()
             {
                 (median.find_evidence(reference, CLEARING_FACTOR, disk))
+                    .or_else(|| median.find_excess(reference, disk))
                     .or_else(|| quartile.find_evidence(quiet_reference, CLEARING_FACTOR, disk))
             } else {
                 (quartile.find_evidence(reference, CURRENT_REFERENCE_FACTOR, disk))

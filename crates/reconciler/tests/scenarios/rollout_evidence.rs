@@ -111,6 +111,30 @@ fn stall_of_the_whole_fleet_does_not_clear_a_slow_disk() {
 }
 
 #[test]
+fn lasting_contention_on_every_disk_does_not_clear_a_slow_disk() {
+    for seed in 0..8 {
+        let (mut model, mut rng) = (create_model(), StdRng::seed_from_u64(seed));
+        let slow_index = restart_canary_under_noise(&mut model, &mut rng, 0.2);
+        model.run_with_disk_noise(&mut rng, Some(slow_index), Duration::from_secs(8));
+        for (added_ms, expected_pending_count) in [(30, 5), (0, 4)] {
+            for _ in 0..600 {
+                for (index, node) in model.nodes.iter_mut().enumerate() {
+                    let latency_ms =
+                        rng.random_range(40..70) + if index == slow_index { added_ms } else { 0 };
+                    node.disk_latency = Some(Duration::from_millis(latency_ms));
+                }
+                model.run_for(Duration::from_millis(100));
+            }
+            assert_eq!(
+                model.list_nodes_in_phase(Phase::Pending).len(),
+                expected_pending_count,
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
 fn heavy_noise_or_a_lasting_slowdown_of_every_disk_does_not_hold_the_rollout() {
     for (seed, probability) in (0..8).flat_map(|seed| [(seed, 0.4), (seed, 1.0)]) {
         let (mut model, mut rng) = (create_model(), StdRng::seed_from_u64(seed));
