@@ -15,7 +15,16 @@
 Ignoring a single node's claim of a lost revision was not built. After a rollback the only node that has the later writes often is the only one to report them, as in
 `members_that_missed_a_lost_history_do_not_continue_under_any_later_leader`, so that would serve old data without any liar.
 
-**Open.** The fix is a change of format: the leader signs each saved record and revision, the store keeps the public key, and a recovery adopts no unsigned record once all nodes
-have the release. A rebuild would need that key from the operator. The bug takes a node's certificate and a program that lies, which docs/guarantees.md assumes away.
+**Fix.** The leader appends a tag to each record, peer and host entry that it sends, and a recovery adopts only what has a valid one.
 
-**Test.** Both tests in `forged_records.rs` are expected to fail.
+| Choice | Reason |
+|---|---|
+| HMAC-SHA256 with a key in the store, not a signature | A new leader encodes all 45,000 records before it serves. A signature takes tens of microseconds, which would add about a second to each election. That is an estimate |
+| A node with invalid tags counts as absent, and is not merely ignored | The first design ignored its records. A backup from before a rebuild has another key than the lost history, so that would have served old data without any liar |
+| A second such node ends the check for that recovery | One compromised node cannot cause it, and every node of another key's history has at least its own record |
+| No tags are required until all nodes have had feature level 3 | A node of 0.4.0 drops the tags of peers and hosts |
+| A deletion counts only from a member | A node derives that list itself, so it has no tag. A volume that left all its members of the backup before its deletion then depends on its tombstone, and reappears as unavailable if that was trimmed |
+
+A rebuild has no key and trusts the nodes. Only an operator starts one, so a compromised node cannot choose its time. A node can still start a recovery by claiming a lost revision, and stall the cluster's changes.
+
+**Tests.** `forged_records.rs`, and the simulator's `forged_record_is_adopted_only_without_the_tags`.

@@ -68,6 +68,7 @@ impl MemoryCluster {
                 is_path_evicted: false,
                 detached_nsids: Vec::new(),
                 path_nodes: Vec::new(),
+                tag: Default::default(),
             },
             volumes: BTreeMap::new(),
             held_requests: BTreeMap::new(),
@@ -292,6 +293,7 @@ impl MemoryCluster {
                 shard_count: 1,
                 replication_endpoint: Endpoint::default(),
                 nvme_endpoint: endpoint.clone(),
+                tag: Default::default(),
             })
             .collect();
         for node in (0..self.targets.len()).filter(|node| !self.isolated_nodes.contains(node)) {

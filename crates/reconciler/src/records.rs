@@ -7,6 +7,7 @@ mod rollout;
 mod rollout_progress;
 mod saved;
 mod schema;
+mod tags;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,8 @@ pub use self::fences::{DeletionFence, DetachedHosts};
 pub use self::format::LoadError;
 pub use self::history::{ColdStart, SkippedRange, StoreHistory, StoreOrigin, StoreRecovery, Witnesses};
 pub use self::rollout::{HealthBaseline, RolloutEntry, RolloutRecord, RolloutStep, RunnerClaim};
+pub use self::tags::RecordTagKey;
+pub(crate) use self::tags::RecordTagger;
 use uuid::Uuid;
 use voldrain_types::control::{AcceptedSecrets, Endpoint, Hello};
 use voldrain_types::{

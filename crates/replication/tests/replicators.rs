@@ -159,6 +159,7 @@ fn build_peer(node: u32) -> Peer {
         shard_count: 1,
         replication_endpoint: Default::default(),
         nvme_endpoint: Default::default(),
+        tag: Default::default(),
     }
 }
 

@@ -2,12 +2,14 @@
 //!
 //! The monitor keeps the records of the lost transactions, so it sees an epoch that is handed out twice.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use voldrain_api as api;
 use voldrain_reconciler::{Command, Record, RecordKey};
+use voldrain_types::StoreRevision;
 
 use crate::operator::SETTLE_TIMEOUT;
 use crate::process::get_node_name;
@@ -33,11 +35,37 @@ pub enum RollbackSafeguard {
     RestoreDetection,
     /// Without it a node acts on a record that it has not saved.
     DurableRecords,
+    /// Without it a restored store adopts records that no leader has written.
+    RecordTags,
 }
 
 impl World {
     pub fn back_up_store(&mut self) {
         self.store_backup = Some(self.environment.store.records.clone());
+    }
+
+    /// Lets the stopped node `index` claim that the latest revision has doubled the size of each volume which it has saved.
+    pub fn forge_records(&mut self, index: usize) {
+        let inventory = &mut self.offline_disks.get_mut(&index).expect("the node is stopped").inventory;
+        let revision = StoreRevision(
+            self.environment
+                .monitor
+                .records
+                .values()
+                .map(|record| record.revision.0)
+                .max()
+                .unwrap_or_default()
+                + 1,
+        );
+        inventory.revision = revision;
+        for bytes in inventory.records.values_mut() {
+            if let Ok(Record::Volume(mut stored)) = Record::decode(bytes) {
+                let record = Arc::make_mut(&mut stored.record);
+                record.size_bytes *= 2;
+                record.revision = revision;
+                *bytes = Record::Volume(stored).encode().into();
+            }
+        }
     }
 
     /// Restarts the controllers on the backup, which can be restored again.
@@ -57,6 +85,9 @@ impl World {
             match kind {
                 RestoreKind::Suspected => cluster.history.mark_suspected(),
                 _ => cluster.history.mark_restored(),
+            }
+            if settings.removed_rollback_safeguard == Some(RollbackSafeguard::RecordTags) {
+                cluster.common_feature_level = voldrain_types::MIN_FEATURE_LEVEL;
             }
             *bytes = Record::Cluster(cluster).encode();
         }

@@ -9,6 +9,8 @@ pub enum Feature {
     Snapshots,
     /// An admin has restricted what an identity may do, which an older controller would forget.
     AccessControl,
+    /// It saves the tags of its peers and returns those of its hosts.
+    RecordTags,
 }
 
 /// The level of this release.
@@ -20,7 +22,7 @@ pub const MIN_FEATURE_LEVEL: u32 = 2;
 impl Feature {
     pub const fn get_level(self) -> u32 {
         match self {
-            Self::AccessControl | Self::Demotion | Self::Snapshots => 3,
+            Self::AccessControl | Self::Demotion | Self::RecordTags | Self::Snapshots => 3,
         }
     }
 }

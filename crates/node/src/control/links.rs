@@ -253,6 +253,7 @@ mod tests {
             shard_count: 1,
             replication_endpoint: Default::default(),
             nvme_endpoint: Default::default(),
+            tag: Default::default(),
         };
         let view = ClusterView {
             cluster: Some(HELLO.cluster),

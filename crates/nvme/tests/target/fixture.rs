@@ -36,6 +36,7 @@ pub fn create_host(id: HostId) -> HostEntry {
         is_path_evicted: false,
         detached_nsids: Vec::new(),
         path_nodes: vec![NODE],
+        tag: Default::default(),
     }
 }
 
@@ -51,6 +52,7 @@ pub fn create_peer(id: NodeId) -> Peer {
         shard_count: 1,
         replication_endpoint: Endpoint::default(),
         nvme_endpoint: Endpoint { address: format!("192.0.2.{id}"), port: 4420 },
+        tag: Default::default(),
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use voldrain_types::{Epoch, HostId, NodeId, RunId, StoreRevision};
 
-use super::ClusterRecord;
+use super::{ClusterRecord, RecordTagKey};
 
 /// Bounds the size of the cluster's record, which is part of every transaction.
 const MAX_SKIPPED_RANGES: usize = 512;
@@ -34,6 +34,8 @@ pub struct StoreHistory {
     pub cold_start: Option<ColdStart>,
     /// `None` until all nodes can serve as witnesses.
     pub witnesses: Option<Witnesses>,
+    /// Authenticates the records that nodes save.
+    pub record_tag_key: RecordTagKey,
 }
 
 /// The nodes of which a quorum saves a revision before a volume gains a required member or a lower `min_copies`.
@@ -134,6 +136,8 @@ pub struct StoreRecovery {
     pub has_unheard_nodes: bool,
     /// An operator has given up the disk of an unheard node, so any other may hold the last copy of a write.
     pub has_abandoned_node: bool,
+    /// The lost history had another `StoreHistory::record_tag_key` or none, so records are adopted without a valid tag.
+    pub trusts_nodes: bool,
 }
 
 impl ClusterRecord {

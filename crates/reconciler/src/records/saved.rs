@@ -1,7 +1,7 @@
 //! The form in which nodes save records.
 
 use bytes::Bytes;
-use voldrain_types::control::{HostSecret, SavedKey};
+use voldrain_types::control::{HostEntry, HostSecret, Peer, SavedKey};
 
 use super::{DeletedId, HostRecord, NodeRecord, Record, RecordKey};
 
@@ -22,6 +22,34 @@ impl RecordKey {
             Self::Tombstone(DeletedId::Volume(id)) => (8, id.0),
         };
         SavedKey { kind, id }
+    }
+}
+
+impl NodeRecord {
+    pub(crate) fn from_peer(peer: &Peer) -> Self {
+        let Peer { id, name, run, shard_count, replication_endpoint, nvme_endpoint, disks, .. } =
+            peer.clone();
+        let (has_unverified_disk, defaults) = (disks.replacement_number > 0, Self::default());
+        Self {
+            id,
+            name,
+            run,
+            shard_count,
+            replication_endpoint,
+            nvme_endpoint,
+            disks,
+            has_unverified_disk,
+            ..defaults
+        }
+    }
+}
+
+impl HostRecord {
+    pub(crate) fn from_entry(entry: &HostEntry) -> Self {
+        let HostEntry { id, host_nqn, subsystem_nqn, secret, secret_revision, .. } = entry.clone();
+        let mut host = Self::new(id, host_nqn, subsystem_nqn);
+        host.set_secret(secret, secret_revision);
+        host
     }
 }
 

@@ -7,16 +7,17 @@ use voldrain_types::control::{Hello, Inventory};
 use voldrain_types::quorum::has_spare_member;
 use voldrain_types::{MAX_NAME_BYTES, Member, NodeId, Role, StoreRevision, VolumeRecord};
 
+use super::authentication::are_tags_optional;
 use super::reported::{copy_member_disks, get_version, list_reported_records};
 use super::reused_ids::{remove_reused_hosts, renumber_reused_nodes};
 use super::{
     HOST_MARGIN, MAX_CONTROLLER_ID, NODE_MARGIN, NSID_MARGIN, pause_rollout, raise_last_nsid,
     skip_namespace_ids,
 };
-use crate::state::{ClusterState, Priority};
+use crate::state::{ClusterState, Priority, Volume};
 use crate::{DeletedId, HostRecord, NodeRecord, Record, RecordKey, StoredVolume, Tombstone};
 
-fn is_from_lost_history(cluster: &ClusterState, revision: StoreRevision) -> bool {
+pub(super) fn is_from_lost_history(cluster: &ClusterState, revision: StoreRevision) -> bool {
     // Release 0.1.0 gave a volume no revision, which only a rebuild has lost.
     cluster.record.history.find_skipped_range(revision.max(StoreRevision(1))).is_some()
 }
@@ -30,9 +31,16 @@ pub(super) fn adopt_inventory(cluster: &mut ClusterState, inventory: &Inventory)
     }
     let node = renumber_reused_nodes(cluster, &mut records, inventory.node);
     remove_reused_hosts(cluster, &mut records);
-    cluster.reported_deletions.extend(inventory.deleted_volumes.iter().copied());
+    // A deletion has no tag, so it counts only from a member, which could destroy the volume's data anyway.
+    let reporter = (!are_tags_optional(cluster)).then_some(node);
+    let reported_deletions =
+        inventory.deleted_volumes.iter().map(|&(id, revision)| ((id, reporter), revision));
+    cluster.reported_deletions.extend(reported_deletions);
     let deletions = (inventory.deleted_volumes.iter()).filter(|(id, revision)| {
-        cluster.volumes.contains_key(id) && is_from_lost_history(cluster, *revision)
+        let is_member =
+            |volume: &Volume| reporter.is_none_or(|node| volume.get_record().find_member(node).is_some());
+        cluster.volumes.get(id).is_some_and(|volume| is_member(volume))
+            && is_from_lost_history(cluster, *revision)
     });
     let deletions = deletions.map(|&(id, revision)| Tombstone::new(DeletedId::Volume(id), revision));
     records.extend(deletions.map(Record::Tombstone));
@@ -198,7 +206,8 @@ fn adopt_volume(cluster: &mut ClusterState, node: NodeId, saved: StoredVolume) {
     // Unless the record is from a lost history, this one has had it, and so has deleted the volume.
     let is_deleted = !is_from_lost_history(cluster, reported.revision)
         || cluster.is_deleted(DeletedId::Volume(id), cluster.get_existence_revision(&saved))
-        || cluster.reported_deletions.get(&id).is_some_and(|deletion| *deletion > reported.revision)
+        || (reported.members.iter().map(|member| Some(member.node)).chain([None]))
+            .any(|reporter| cluster.reported_deletions.get(&(id, reporter)) > Some(&reported.revision))
         // Release 0.2.0 left only these orders. They say nothing about a record that is newer than a tombstone.
         || !cluster.has_tombstone(DeletedId::Volume(id))
             && reported.members.iter().any(|member| cluster.has_deletion_order(id, member.replica));

@@ -15,12 +15,14 @@
 //! - No snapshot replaces a node's record before the store has committed that record or a newer one.
 //! - Until every node has reported, no node is retired, no rollout advances and no idle host is attached.
 //! - A recovery orders no deletion.
+//! - The store adopts only what a leader has written, unless `authentication` cannot tell.
 //!
 //! This file detects a rollback and does step 1. `adoption` does step 2, and `confirmation` step 3. `cold_start` waits for
 //! the nodes that may reveal a rollback, and `continuity` starts that wait for a leader that may have been resumed.
 //! `witnesses` makes sure that there are such nodes.
 
 pub(crate) mod adoption;
+mod authentication;
 pub(crate) mod cold_start;
 pub(crate) mod confirmation;
 mod connection_wait;
@@ -38,6 +40,7 @@ use voldrain_types::control::Hello;
 use voldrain_types::{Epoch, HostId, Member, NodeId, Role, StoreRevision, Timestamp, VolumeId};
 
 use self::adoption::{adopt_inventory, remove_deleted_records};
+use self::authentication::{InventoryAuthenticator, are_tags_optional};
 use self::cold_start::{begin_cold_start, end_cold_start};
 use self::confirmation::{confirm_volumes_by_all_nodes, is_disk_known};
 use self::connection_wait::{CONNECTION_TIMEOUT, ConnectionWait};
@@ -84,6 +87,7 @@ pub(crate) struct RollbackRecovery {
     /// Until then a running node may be unable to connect, because this controller has only just started to listen.
     reconnection_end: Timestamp,
     pub continuity: Continuity,
+    authenticator: InventoryAuthenticator,
 }
 
 impl RollbackRecovery {
@@ -96,6 +100,7 @@ impl RollbackRecovery {
             settling: (revision, cluster.now),
             reconnection_end: cluster.now + cluster.config.remaining_reconnection_delay,
             continuity: Continuity::default(),
+            authenticator: InventoryAuthenticator::default(),
         };
         if is_restored || revision != StoreRevision::default() {
             skip_counters(cluster, revision.0 + ELECTION_MARGIN);
@@ -202,7 +207,8 @@ impl RollbackRecovery {
         if needs_inventory && !is_repeated {
             let inventory = hello.inventory.as_deref().ok_or("the controller needs the node's inventory")?;
             cluster.check_node_removals_written()?;
-            superseded_nodes = adopt_inventory(cluster, inventory);
+            let inventory = self.authenticator.authenticate_inventory(cluster, &hello.name, inventory)?;
+            superseded_nodes = adopt_inventory(cluster, &inventory);
         }
         if let Phase::Listening(wait, _) | Phase::Collecting(wait) = &mut self.phase {
             wait.record_node(&hello.name, cluster.now);
@@ -399,6 +405,7 @@ fn skip_counters(cluster: &mut ClusterState, min_revision: u64) {
 fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
     skip_counters(cluster, cluster.record.revision.0.max(highest_seen.unwrap_or(0)) + RECOVERY_MARGIN);
     let latest_change = cluster.volumes.values().map(|volume| volume.get_record().revision).max();
+    let trusts_nodes = are_tags_optional(cluster);
     let record = &mut cluster.record;
     for range in &mut record.history.skipped_ranges {
         range.may_diverge &= latest_change.is_some_and(|revision| revision > range.last);
@@ -413,6 +420,7 @@ fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
         is_proven: highest_seen.is_some() || unfinished.is_some_and(|recovery| recovery.is_proven),
         has_unheard_nodes: true,
         has_abandoned_node: unfinished.is_some_and(|recovery| recovery.has_abandoned_node),
+        trusts_nodes,
     });
     // These have only 32 bits, so a random step separates two recoveries from one backup. A node's NVMe
     // controller identifier is its own modulo `MAX_CONTROLLER_ID`, and must stay unique too.

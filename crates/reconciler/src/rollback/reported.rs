@@ -1,8 +1,9 @@
 //! Turns a node's inventory into store records. Release 0.2.0 saves none, so they are derived from the rest.
 
-use voldrain_types::control::{HostEntry, HostSecret, Inventory, Peer};
+use voldrain_types::control::{HostEntry, HostSecret, Inventory};
 use voldrain_types::{DiskKey, StoreRevision, VolumeRecord};
 
+use super::authentication::are_tags_optional;
 use crate::state::ClusterState;
 use crate::{HostRecord, NodeRecord, Record, RecordKey, StoredVolume};
 
@@ -12,12 +13,13 @@ pub(super) fn list_reported_records(cluster: &ClusterState, inventory: &Inventor
         let result = Record::decode_known(bytes);
         result.inspect_err(|error| tracing::warn!(%error, "ignoring a record that a node saved")).ok()?
     }));
-    records.extend(inventory.peers.values().map(|peer| Record::Node(convert_peer(peer).into())));
+    records.extend(inventory.peers.values().map(|peer| Record::Node(NodeRecord::from_peer(peer).into())));
     records
         .extend(inventory.hosts.values().map(|entry| Record::Host(convert_host(cluster, inventory, entry))));
     let is_saved = |key: RecordKey| inventory.records.contains_key(&key.get_saved_key());
     // A host that a holder lacks was deleted. Release 0.2.0 left no tombstone, and its secret must admit nobody.
-    let hosts = inventory.is_record_holder().then(|| cluster.hosts.values().map(|host| &host.record));
+    let is_absence_trusted = inventory.is_record_holder() && are_tags_optional(cluster);
+    let hosts = is_absence_trusted.then(|| cluster.hosts.values().map(|host| &host.record));
     let revoked_secrets = (hosts.into_iter().flatten())
         .filter(|host| host.secret.is_some() && !host.is_secret_lost && !is_saved(RecordKey::Host(host.id)))
         .filter(|host| host.get_latest_revision() < inventory.revision)
@@ -35,30 +37,16 @@ pub(super) fn list_reported_records(cluster: &ClusterState, inventory: &Inventor
     records
 }
 
-fn convert_peer(peer: &Peer) -> NodeRecord {
-    let Peer { id, name, run, shard_count, replication_endpoint, nvme_endpoint, disks, .. } = peer.clone();
-    let (has_unverified_disk, defaults) = (disks.replacement_number > 0, NodeRecord::default());
-    NodeRecord {
-        id,
-        name,
-        run,
-        shard_count,
-        replication_endpoint,
-        nvme_endpoint,
-        disks,
-        has_unverified_disk,
-        ..defaults
-    }
-}
-
 /// Only a process that has kept running has `entry`, and with it the secret.
 fn convert_host(cluster: &ClusterState, inventory: &Inventory, entry: &HostEntry) -> HostRecord {
-    let HostEntry { id, host_nqn, subsystem_nqn, secret, secret_revision, .. } = entry.clone();
+    let mut host = HostRecord::from_entry(entry);
     // Release 0.1.0 gave a secret no revision. It was current at that of the inventory.
-    let is_unordered = secret_revision == StoreRevision::default()
-        && cluster.hosts.get(&id).is_some_and(|known| known.record.secret != secret);
-    let mut host = HostRecord::new(id, host_nqn, subsystem_nqn);
-    host.set_secret(secret, if is_unordered { inventory.revision } else { secret_revision });
+    if entry.secret_revision == StoreRevision::default()
+        && are_tags_optional(cluster)
+        && cluster.hosts.get(&entry.id).is_some_and(|known| known.record.secret != entry.secret)
+    {
+        host.set_secret(entry.secret.clone(), inventory.revision);
+    }
     host
 }
 

@@ -7,6 +7,7 @@ use voldrain_types::control::{HostEntry, SharedEntry};
 use voldrain_types::{HostAdmission, HostId, NodeId, StoreRevision};
 
 use crate::HostRecord;
+use crate::records::RecordTagger;
 
 /// Asks the nodes of a host's paths whether its initiator answers. Needs no commit, because it grants nothing.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,16 +35,16 @@ pub(super) struct PublishedHost {
 }
 
 impl PublishedHost {
-    pub fn get_entry(&self, node: NodeId) -> Option<SharedEntry<HostEntry>> {
+    pub fn get_entry(&self, node: NodeId, tagger: &RecordTagger) -> Option<SharedEntry<HostEntry>> {
         let record = self.record.as_ref()?;
         Some(match record.evicted_nodes.contains(&node) {
-            true => HostEntry { is_path_evicted: true, ..self.build_entry(record) }.into(),
-            false => self.entry.get_or_init(|| self.build_entry(record).into()).clone(),
+            true => HostEntry { is_path_evicted: true, ..self.build_entry(record, tagger) }.into(),
+            false => self.entry.get_or_init(|| self.build_entry(record, tagger).into()).clone(),
         })
     }
 
-    fn build_entry(&self, record: &HostRecord) -> HostEntry {
-        HostEntry {
+    fn build_entry(&self, record: &HostRecord, tagger: &RecordTagger) -> HostEntry {
+        let entry = HostEntry {
             id: record.id,
             host_nqn: record.host_nqn.clone(),
             subsystem_nqn: record.subsystem_nqn.clone(),
@@ -57,7 +58,9 @@ impl PublishedHost {
             is_initiator_ambiguous: self.is_initiator_ambiguous || record.has_conflict(),
             is_path_evicted: false,
             detached_nsids: self.detached_nsids.clone(),
-        }
+            tag: Default::default(),
+        };
+        HostEntry { tag: tagger.compute_host_tag(&entry), ..entry }
     }
 
     /// Returns whether the path to `node` is new.

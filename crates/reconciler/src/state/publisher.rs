@@ -20,7 +20,8 @@ use super::published_hosts::{HostProbe, PublishedHosts};
 use super::saved_records::{Recipients, SavedRecords};
 use super::sorted_set::SortedSet;
 use super::witnesses::needs_announcement;
-use crate::{NodeRecord, Output, Record, RecordKey, StreamId};
+use crate::records::RecordTagger;
+use crate::{ClusterRecord, NodeRecord, Output, Record, RecordKey, StreamId};
 
 #[derive(Default)]
 struct Selection {
@@ -34,6 +35,7 @@ struct Selection {
 #[derive(Default)]
 pub(crate) struct Publisher {
     cluster: Uuid,
+    pub tagger: RecordTagger,
     revision: StoreRevision,
     peers: BTreeMap<NodeId, SharedEntry<Peer>>,
     hosts: PublishedHosts,
@@ -64,8 +66,12 @@ fn list_paths(record: &VolumeRecord) -> impl Iterator<Item = (HostId, NodeId)> {
 }
 
 impl Publisher {
-    pub fn new(cluster: Uuid) -> Self {
-        Self { cluster, ..Self::default() }
+    pub fn new(cluster: &ClusterRecord) -> Self {
+        Self {
+            cluster: cluster.id,
+            tagger: RecordTagger::new(&cluster.history.record_tag_key),
+            ..Self::default()
+        }
     }
 
     pub fn get_revision(&self) -> StoreRevision {
@@ -117,6 +123,7 @@ impl Publisher {
 
     /// `saved_bytes` is what nodes save of `record`.
     pub fn apply_put(&mut self, record: &Record, saved_bytes: Option<Bytes>) {
+        let saved_bytes = saved_bytes.map(|encoded| self.tagger.append_tag(&encoded));
         self.replace_saved_record(record.get_key(), Some(record).zip(saved_bytes));
         match record {
             Record::Cluster(cluster) => {
@@ -205,7 +212,7 @@ impl Publisher {
         positions.retain(|position| node.disks.has_disk(position.disk));
         // A new leader presumes nodes online, so that an election makes no target drop a member.
         let is_online = self.peers.get(&node.id).is_none_or(|peer| peer.is_online);
-        let peer = Peer {
+        let mut peer = Peer {
             id: node.id,
             name: node.name.clone(),
             run: node.run,
@@ -216,7 +223,9 @@ impl Publisher {
             shard_count: node.shard_count,
             replication_endpoint: node.replication_endpoint.clone(),
             nvme_endpoint: node.nvme_endpoint.clone(),
+            tag: Bytes::new(),
         };
+        peer.tag = self.tagger.compute_peer_tag(&peer);
         if self.peers.get(&node.id).is_none_or(|previous| **previous != peer) {
             self.peers.insert(node.id, peer.into());
             self.changed_peers.insert(node.id);
@@ -428,7 +437,7 @@ impl Publisher {
         }
         for id in &selection.hosts {
             let host = self.hosts.get(id).filter(|host| host.path_nodes.binary_search(&node).is_ok());
-            match host.and_then(|host| host.get_entry(node)) {
+            match host.and_then(|host| host.get_entry(node, &self.tagger)) {
                 Some(entry) => update.hosts.push(entry),
                 None => update.removed_hosts.push(*id),
             }

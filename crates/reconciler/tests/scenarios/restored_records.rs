@@ -289,7 +289,7 @@ fn deletion_order_of_a_backup_spares_a_replica_that_a_later_record_names() {
 #[test]
 fn tombstone_of_a_lost_history_deletes_no_host_that_is_created_later() {
     let mut model = Model::new(3, 3);
-    let backup = model.store.clone();
+    let backup = crate::saved_records::back_up_older_store(&model);
     model.cordon(&[0], "later");
     model.uncordon(&[0], "later");
     let (id, revision) = (HostId(1 << 30), model.nodes[0].inventory.revision);

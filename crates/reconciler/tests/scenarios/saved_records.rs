@@ -34,6 +34,17 @@ pub fn lose_store(model: &mut Model, backup: Option<&Store>) {
     model.run_for(SETTLE_TIME);
 }
 
+/// Returns a backup as release 0.4.0 would have left it, whose restore adopts records without tags.
+pub fn back_up_older_store(model: &Model) -> Store {
+    let mut backup = model.store.clone();
+    let bytes = backup.get_mut(&RecordKey::Cluster).unwrap();
+    let Ok(Record::Cluster(mut cluster)) = Record::decode(bytes) else { panic!("no cluster record") };
+    (cluster.common_feature_level, cluster.history.record_tag_key) =
+        (voldrain_types::MIN_FEATURE_LEVEL, Default::default());
+    *bytes = Record::Cluster(cluster).encode();
+    backup
+}
+
 /// Runs `scenario` with a restore and with a rebuild. The volume is on the nodes 3 to 5, and 0 to 2 are holders.
 fn run_with_and_without_backup(scenario: impl Fn(&mut Model, Option<&Store>)) {
     for has_backup in [true, false] {
@@ -615,7 +626,7 @@ fn no_deleted_record_returns_however_many_deletions_follow() {
 fn host_that_was_deleted_without_a_tombstone_returns_without_its_secret() {
     let mut model = Model::new(3, 3);
     (0..2).for_each(|host| set_secret(&mut model, host));
-    let backup = model.store.clone();
+    let backup = back_up_older_store(&model);
     delete_host(&mut model, 0);
     model.run_for(SETTLE_TIME);
     model.store.retain(|key, _| !matches!(key, RecordKey::Tombstone(_)));

@@ -261,6 +261,25 @@ fn check_stale_read_is_prevented(safeguard: RollbackSafeguard, script: impl Fn(&
 }
 
 #[test]
+fn forged_record_is_adopted_only_without_the_tags() -> Outcome {
+    for removed_rollback_safeguard in [None, Some(RollbackSafeguard::RecordTags)] {
+        let world = &mut start_world(Settings { removed_rollback_safeguard, ..create_settings(0) })?;
+        world.run_for(seconds(2))?;
+        world.back_up_store();
+        let size_bytes = world.get_volume(0).unwrap().size_bytes;
+        world.cut_power(2);
+        write_block(world, 0)?;
+        world.forge_records(2);
+        world.restore_store(Detected);
+        world.start_node(2);
+        world.run_for(seconds(20))?;
+        let is_adopted = world.get_volume(0).unwrap().size_bytes != size_bytes;
+        assert_eq!(is_adopted, removed_rollback_safeguard.is_some());
+    }
+    Ok(())
+}
+
+#[test]
 fn members_that_were_cut_off_since_the_backup_serve_no_old_data() {
     check_stale_read_is_prevented(RollbackSafeguard::RestoreDetection, restore_beside_outdated_members);
 }

@@ -195,5 +195,6 @@ impl Peer {
         (self.id, &self.name, self.disks.replacement_number)
             == (other.id, &other.name, other.disks.replacement_number)
             && list_disks(self) == list_disks(other)
+            && self.tag.is_empty() == other.tag.is_empty()
     }
 }

@@ -111,6 +111,7 @@ impl ScriptedCluster {
                     is_path_evicted: false,
                     detached_nsids: Vec::new(),
                     path_nodes: node_ids.clone(),
+                    tag: Default::default(),
                 }
                 .into(),
             ],

@@ -159,6 +159,7 @@ impl NodeStream {
             shard_count,
             replication_endpoint,
             nvme_endpoint,
+            tag: Default::default(),
         }
     }
 }

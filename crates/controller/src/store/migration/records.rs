@@ -74,6 +74,7 @@ fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
         skipped_ranges: Vec::from_iter(has_started.then_some(range)),
         cold_start: None,
         witnesses: None,
+        record_tag_key: Default::default(),
         recovery: has_started.then_some(StoreRecovery {
             has_unheard_nodes: true,
             first_revision,
@@ -81,6 +82,7 @@ fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
             last_host,
             is_proven: true,
             has_abandoned_node: false,
+            trusts_nodes: true,
         }),
     }
 }

@@ -108,5 +108,6 @@ fn convert_peer(peer: Peer) -> control::Peer {
         shard_count: peer.shard_count,
         replication_endpoint: convert_endpoint(peer.replication_endpoint),
         nvme_endpoint: convert_endpoint(peer.nvme_endpoint),
+        tag: Default::default(),
     }
 }

@@ -54,6 +54,7 @@ define_schema! {
         6 => is_suspected: bool,
         120 => cold_start: Option<ColdStart>,
         121 => witnesses: Option<Witnesses>,
+        260 => record_tag_key: Bytes,
     }
 
     message Witnesses for crate::Witnesses {
@@ -98,5 +99,6 @@ define_schema! {
         4 => is_proven: bool,
         5 => has_unheard_nodes: bool,
         120 => has_abandoned_node: bool,
+        260 => trusts_nodes: bool,
     }
 }

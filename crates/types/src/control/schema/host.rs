@@ -19,6 +19,7 @@ define_schema! {
         22 => is_initiator_ambiguous: bool,
         23 => is_path_evicted: bool,
         130 => detached_nsids: Vec<u32>,
+        260 => tag: Bytes,
     }
 
     oneof HostAdmission for crate::HostAdmission {

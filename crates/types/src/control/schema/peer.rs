@@ -17,6 +17,7 @@ define_schema! {
         8 => disks: NodeDisks,
         31 => degradation: Option<PeerDegradation>,
         70 => min_lease_revision: u64,
+        260 => tag: Bytes,
     }
 
     message PeerDegradation for crate::health::PeerDegradation {
