@@ -12,3 +12,6 @@ The runs used builds of the `dev` profile, on four cores of an overloaded machin
 | The same | A build whose balancer assigns four shards to random threads every 20 ms, with demotion and snapshots, on ext4 with io_uring | Over 107,000 assignments, 46 faults and 3.6 million requests, without a violation |
 | Demotion with a Linux host | fio and PostgreSQL on Linux 6.12 while each node stalls in turn, then a kill of the target and of the lagging replica | No error, and every committed transaction was found. It is now a guest test |
 | Owners and quotas | With TLS: an upgrade from 0.4.0, restores and rebuilds just after a change, a rollback in place, 20 concurrent creations and concurrent growths against a quota, and `NAME=UUID` | No bypass |
+| Placeholders behind holes in the log | `log-holes`: 215 corrupt frame headers in 35 crashes just after moves | No violation. It covers the repair by peers, and not a salvage from that log alone |
+| Reads of snapshots | The audit with `--snapshots` | **A fault of the earlier repair:** after corrupt metadata on one node during a rollout, 167 blocks of a snapshot stayed corrupt. A second run of that seed passed |
+| Clones and reverts | `clones-and-reverts`: 8 of each, with 14 faults in mid fill. By script: a second revert at once, a retirement and a store's rebuild in mid fill, and the restore of a backup from mid revert | No wrong block. A clone whose parent was deleted by force showed as healthy |

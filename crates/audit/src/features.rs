@@ -36,7 +36,7 @@ impl Features {
 
     /// Fails if the run has not exercised a selected feature, because it then shows nothing about that feature.
     pub fn check_coverage(self) -> Result<()> {
-        let features = [(self.demotion, "early_writes"), (self.snapshots, "snapshots.created")];
+        let features = [(self.demotion, "early_writes"), (self.snapshots, "snapshots.checked_blocks")];
         for (is_selected, name) in features {
             ensure!(!is_selected || report::get_value(name) > 0, "the run ended with {name} = 0");
         }

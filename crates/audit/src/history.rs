@@ -4,9 +4,14 @@
 //! because a multipath host resends it. A read returns the value of one instant between its
 //! submission and its completion. Timestamps are unique, and calls arrive in timestamp order.
 
+use std::ops::Range;
+
 /// The value of a block that was never written, or was zeroed.
 pub const ZERO_VALUE: u64 = 0;
 const NEVER: u64 = u64::MAX;
+
+/// The values that a snapshot may have in one block, each with the times at which the block may have had it.
+pub type Versions = Vec<(u64, Range<u64>)>;
 
 /// A write whose value a pending or future read may still return.
 #[derive(Debug)]
@@ -25,14 +30,27 @@ pub struct BlockHistory {
 
 impl Default for BlockHistory {
     fn default() -> Self {
-        let mut history = Self { candidates: Vec::new(), pending_read_times: Vec::new() };
-        history.begin_write(ZERO_VALUE, 0);
-        history.complete_write(ZERO_VALUE, 0);
-        history
+        Self::with_value(ZERO_VALUE)
     }
 }
 
 impl BlockHistory {
+    pub fn with_value(value: u64) -> Self {
+        let mut history = Self { candidates: Vec::new(), pending_read_times: Vec::new() };
+        history.begin_write(value, 0);
+        history.complete_write(value, 0);
+        history
+    }
+
+    /// Ends the read of `submitted_at` without a result. Returns the values that it could return.
+    pub fn finish_snapshot(&mut self, submitted_at: u64) -> Versions {
+        self.cancel_read(submitted_at);
+        let candidates = self.candidates.iter().filter(|candidate| candidate.superseded_at > submitted_at);
+        candidates
+            .map(|candidate| (candidate.value, candidate.submitted_at..candidate.superseded_at))
+            .collect()
+    }
+
     /// A value may be written again only while this is false.
     pub fn has_candidate(&self, value: u64) -> bool {
         self.find_candidate(value).is_some()

@@ -147,20 +147,28 @@ impl Load {
 
     /// Creates a temporary volume for hosts 0 and 1, with the fields of `options`. Returns their devices.
     pub async fn create_volume(&self, api: &Api, mut options: Value) -> Result<[Device; 2]> {
-        options["name"] = json!(format!("temporary-{}", self.rng.borrow_mut().random::<u32>()));
         options["size"] = json!(options["size"].as_u64().unwrap_or(INITIAL_BLOCK_COUNT as u64 * 4096));
-        options["shared"] = json!(true);
-        options["hosts"] = json!([get_host_nqn(0), get_host_nqn(1)]);
-        let record = api.post("/v1/volumes", options).await?;
-        let volume = Volume::new(&record, 0)?;
-        let devices =
-            [Device::new(&volume, &record, &self.hosts[0])?, Device::new(&volume, &record, &self.hosts[1])?];
+        let record = self.post_volume(api, options).await?;
+        let devices = self.build_devices(&Volume::new(&record, 0)?, &record)?;
         for device in &devices {
             timeout(RECOVERY_TIMEOUT, device.read_blocks(0..1))
                 .await
                 .with_context(|| format!("the new volume does not serve: {device}"))?;
         }
         Ok(devices)
+    }
+
+    /// Creates a temporary volume like `create_volume`, and returns its record at once.
+    pub async fn post_volume(&self, api: &Api, mut options: Value) -> Result<Value> {
+        options["name"] = json!(format!("temporary-{}", self.rng.borrow_mut().random::<u32>()));
+        options["shared"] = json!(true);
+        options["hosts"] = json!([get_host_nqn(0), get_host_nqn(1)]);
+        api.post("/v1/volumes", options).await
+    }
+
+    /// Returns the devices of hosts 0 and 1.
+    pub fn build_devices(&self, volume: &Rc<Volume>, record: &Value) -> Result<[Device; 2]> {
+        Ok([Device::new(volume, record, &self.hosts[0])?, Device::new(volume, record, &self.hosts[1])?])
     }
 
     pub async fn delete_volume(&self, api: &Api, devices: &[Device]) -> Result<()> {

@@ -20,6 +20,7 @@ mod recovery;
 mod report;
 mod scenario;
 mod shell;
+mod snapshot_contents;
 mod snapshots;
 mod soak;
 mod volume;

@@ -106,6 +106,7 @@ impl Fixture {
         check_recovery(&self.api, &self.load, &self.operator).await?;
         if self.features.snapshots && self.is_upgraded() {
             self.snapshots.check_listing(&self.api, &self.load).await?;
+            self.snapshots.check_contents(&self.api, &self.load).await?;
         }
         record_demotion_metrics(self).await?;
         self.cluster.nodes.iter().flat_map(Daemon::list_disks).for_each(Disk::mark_accepted);

@@ -1,4 +1,4 @@
-//! A confirmed snapshot stays listed until its deletion, and every replica keeps its blocks.
+//! A confirmed snapshot stays listed until its deletion, and keeps its contents on every replica.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -6,8 +6,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use rand::prelude::*;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::api::{Api, get_text, list_replica_nodes};
@@ -16,14 +17,16 @@ use crate::faults::draw_duration;
 use crate::load::Load;
 use crate::payload::find_block_values;
 use crate::report;
+use crate::snapshot_contents::Snapshot;
 use crate::volume::{Device, Volume, take_timestamp};
 
 const MAX_SNAPSHOT_COUNT: usize = 12;
+const CHECKED_SNAPSHOT_COUNT: usize = 3;
 
 /// The snapshots that the API has confirmed, by `VOLUME@NAME`. Each name is used once.
 #[derive(Default)]
 pub struct SnapshotLedger {
-    uuids: RefCell<BTreeMap<String, Value>>,
+    snapshots: RefCell<BTreeMap<String, Rc<Snapshot>>>,
     name_count: Cell<u64>,
 }
 
@@ -37,19 +40,18 @@ impl SnapshotLedger {
         is_finished: &Cell<bool>,
     ) -> Result<()> {
         while !is_finished.get() {
-            let existing = self.uuids.borrow().keys().nth(rng.random_range(0..MAX_SNAPSHOT_COUNT)).cloned();
+            let existing =
+                self.snapshots.borrow().keys().nth(rng.random_range(0..MAX_SNAPSHOT_COUNT)).cloned();
             if let Some(reference) = existing {
                 report::log(format!("delete snapshot {reference}"));
                 api.delete(&format!("/v1/snapshots/{reference}")).await?;
-                self.uuids.borrow_mut().remove(&reference);
+                self.snapshots.borrow_mut().remove(&reference);
                 report::add_count("snapshots.deleted", 1);
             } else {
-                let volume = &load.volumes[rng.random_range(0..8)].name;
+                let volume = &load.volumes[rng.random_range(0..8)];
                 let name = format!("audit-{}", self.name_count.replace(self.name_count.get() + 1));
-                report::log(format!("create snapshot {volume}@{name}"));
-                let snapshot = api.post("/v1/snapshots", json!({"name": name, "volume": volume})).await?;
-                self.uuids.borrow_mut().insert(format!("{volume}@{name}"), snapshot["uuid"].clone());
-                report::add_count("snapshots.created", 1);
+                let snapshot = Snapshot::create(api, volume, &name).await?;
+                self.snapshots.borrow_mut().insert(snapshot.get_reference(), Rc::new(snapshot));
             }
             sleep(draw_duration(&mut rng, 0..400)).await;
         }
@@ -67,12 +69,31 @@ impl SnapshotLedger {
                 );
             }
         }
-        let expected = self.uuids.borrow();
-        if listed != *expected {
+        let snapshots = self.snapshots.borrow();
+        let expected =
+            snapshots.iter().map(|(reference, snapshot)| (reference.clone(), snapshot.uuid.clone()));
+        let expected = BTreeMap::from_iter(expected);
+        if listed != expected {
             report::add_violation("snapshot-list", format!("listed {listed:?}, expected {expected:?}"));
         }
         report::add_count("snapshots.listings", 1);
         Ok(())
+    }
+
+    /// Reads `CHECKED_SNAPSHOT_COUNT` random snapshots through clones.
+    pub async fn check_contents(&self, api: &Api, load: &Load) -> Result<()> {
+        let snapshots = self
+            .snapshots
+            .borrow()
+            .values()
+            .cloned()
+            .choose_multiple(&mut rand::rng(), CHECKED_SNAPSHOT_COUNT);
+        let checks = snapshots.iter().map(async |snapshot| {
+            let devices = snapshot.start_clone(api, load, json!({})).await?;
+            snapshot.contents.check_device(&devices[0]).await?;
+            load.delete_volume(api, &devices).await
+        });
+        try_join_all(checks).await.map(drop)
     }
 }
 
@@ -92,7 +113,7 @@ impl FullSnapshot {
         Ok(Self { volume: device.volume.clone(), name, write_times: start..take_timestamp() })
     }
 
-    /// No host can read a snapshot, so this searches the files of each in-sync replica's node for its blocks.
+    /// A clone reads only one replica, so this searches the files of each in-sync replica's node for its blocks.
     pub async fn check_replicas(&self, api: &Api, cluster: &Cluster) -> Result<()> {
         let listed = api.list(&format!("/v1/snapshots?volume={}", self.volume.name)).await?;
         if !listed.iter().any(|snapshot| snapshot["name"] == self.name) {

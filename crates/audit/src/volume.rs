@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde_json::Value;
 use tokio::time::Instant;
 
 use crate::api::{get_items, get_text};
-use crate::history::{BlockHistory, ZERO_VALUE};
+use crate::history::{BlockHistory, Versions, ZERO_VALUE};
 use crate::nvme::{Command, Host};
 use crate::payload::{decode_block, encode_block};
 use crate::report;
@@ -41,7 +41,7 @@ pub struct Volume {
     pub name: String,
     /// Distinguishes this volume's payloads from those of all other volumes.
     pub tag: u32,
-    block_size: usize,
+    pub block_size: usize,
     /// The logical block address of block index 0. No request goes below it.
     first_address: usize,
     blocks: RefCell<Vec<BlockHistory>>,
@@ -59,6 +59,28 @@ impl Volume {
         };
         volume.extend_to(record["size_bytes"].as_u64().context("the size is missing")? as usize);
         Ok(Rc::new(volume))
+    }
+
+    /// Returns the volume of `record`, which is a clone of this one. `set_values` must precede its use.
+    pub fn create_clone(&self, record: &Value) -> Rc<Self> {
+        let name = get_text(&record["name"]).to_owned();
+        Rc::new(Self { name, blocks: RefCell::default(), ..*self })
+    }
+
+    /// Replaces the history. Blocks after those of `values` must read as zeros. No request may be in flight.
+    pub fn set_values(&self, values: &[u64]) {
+        let size = self.get_size();
+        self.blocks.replace(values.iter().copied().map(BlockHistory::with_value).collect());
+        self.extend_to(size);
+    }
+
+    /// Runs `operation`, which takes a snapshot at some instant. Returns `BlockHistory::finish_snapshot` of each block.
+    pub async fn record_snapshot<T>(&self, operation: impl Future<Output = T>) -> (T, Vec<Versions>) {
+        let (start, block_count) = (take_timestamp(), self.get_block_count());
+        self.blocks.borrow_mut().iter_mut().for_each(|block| block.begin_read(start));
+        let output = operation.await;
+        let mut blocks = self.blocks.borrow_mut();
+        (output, blocks[..block_count].iter_mut().map(|block| block.finish_snapshot(start)).collect())
     }
 
     pub fn get_api_path(&self) -> String {
@@ -148,9 +170,7 @@ impl Device {
         let volume = &self.volume;
         let submitted_at = take_timestamp();
         volume.blocks.borrow_mut()[range.clone()].iter_mut().for_each(|block| block.begin_read(submitted_at));
-        let command =
-            Command { read_length: range.len() * volume.block_size, ..self.build_command(READ, &range) };
-        let data = self.execute(&range, command).await.unwrap_or_default();
+        let data = self.execute(&range, self.build_read(&range)).await.unwrap_or_default();
         let now = take_timestamp();
         let mut blocks = volume.blocks.borrow_mut();
         for (bytes, block_index) in data.chunks(volume.block_size).zip(range.clone()) {
@@ -165,6 +185,21 @@ impl Device {
         }
         blocks[range].iter_mut().for_each(|block| block.cancel_read(submitted_at));
         report::add_count("reads", u64::from(!data.is_empty()));
+    }
+
+    /// Returns the values of the first `block_count` blocks, without a check against the history. It starts with the
+    /// last ones, which a fill reaches last.
+    pub async fn read_values(&self, block_count: usize) -> Result<Vec<u64>> {
+        let mut values = vec![ZERO_VALUE; block_count];
+        for start in (0..block_count).step_by(MAX_REQUEST_BLOCK_COUNT).rev() {
+            let range = start..block_count.min(start + MAX_REQUEST_BLOCK_COUNT);
+            let data = self.execute(&range, self.build_read(&range)).await.context("a read failed")?;
+            for (bytes, index) in data.chunks(self.volume.block_size).zip(range) {
+                values[index] = decode_block(bytes, self.volume.get_payload_address(index))
+                    .map_err(|message| anyhow!("block {index} of {self} is corrupt: {message}"))?;
+            }
+        }
+        Ok(values)
     }
 
     pub async fn write_all_blocks(&self) {
@@ -184,6 +219,10 @@ impl Device {
     fn build_command(&self, opcode: u8, range: &Range<usize>) -> Command {
         let dwords = [(self.volume.first_address + range.start) as u32, 0, range.len() as u32 - 1];
         Command { opcode, nsid: self.nsid, dwords, ..Command::default() }
+    }
+
+    fn build_read(&self, range: &Range<usize>) -> Command {
+        Command { read_length: range.len() * self.volume.block_size, ..self.build_command(READ, range) }
     }
 
     fn build_write(&self, range: &Range<usize>, value: u64) -> Command {

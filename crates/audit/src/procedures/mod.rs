@@ -8,6 +8,7 @@ mod demotion;
 mod disks;
 mod exclusion;
 mod fencing;
+mod fills;
 mod identity;
 mod leadership;
 mod log_holes;
@@ -67,6 +68,7 @@ pub enum Procedure {
     LogHoles,
     LaggingReplica,
     DeposedLeader,
+    ClonesAndReverts,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
@@ -75,7 +77,7 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
     let procedure = match procedure {
         DiskReplacement if !has_second_disks => StoreRestore,
         DeposedLeader if fixture.cluster.etcd_members.is_empty() => DeposedTarget,
-        LaggingReplica if !fixture.is_upgraded() => Acknowledgements,
+        LaggingReplica | ClonesAndReverts if !fixture.is_upgraded() => Acknowledgements,
         _ => procedure,
     };
     // A balancing of an earlier episode would move the replicas that a procedure places on certain nodes.
@@ -95,6 +97,7 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         DegradedCopies => copies::check_degraded_copies(fixture, rng).await,
         LossBesideDelta => copies::check_loss_beside_delta(fixture, rng).await,
         ServingRestore => serving_restore::check_serving_restore(fixture, rng).await,
+        ClonesAndReverts => fills::check_clones_and_reverts(fixture, rng).await,
         DeposedLeader => leadership::check_deposed_leader(fixture, rng).await,
         LaggingReplica => demotion::check_lagging_replica(fixture, rng).await,
         LogHoles => log_holes::check_log_holes(fixture, rng).await,

@@ -67,7 +67,7 @@ pub async fn check_serving_restore(fixture: &Fixture, rng: &mut StdRng) -> Resul
     if has_snapshots {
         snapshots.push(FullSnapshot::create(api, &devices[0], "in-gap").await?);
     }
-    overwrite_ranges(&devices[0], block_size, rng).await;
+    overwrite_ranges(&devices[0], rng).await;
     load.start_workers(&devices);
     let record = api.get(&devices[0].volume.get_api_path()).await?;
     let delta =
@@ -115,10 +115,10 @@ pub async fn check_serving_restore(fixture: &Fixture, rng: &mut StdRng) -> Resul
 }
 
 /// Overwrites most ranges, deallocates some and leaves the others, so that a read needs several sources.
-async fn overwrite_ranges(device: &Device, block_size: usize, rng: &mut StdRng) {
+pub async fn overwrite_ranges(device: &Device, rng: &mut StdRng) {
     let (block_count, mut start) = (device.volume.get_block_count(), 0);
     while start < block_count {
-        let end = block_count.min(start + rng.random_range(1..=(512 << 10) / block_size));
+        let end = block_count.min(start + rng.random_range(1..=(512 << 10) / device.volume.block_size));
         match rng.random_range(0..8) {
             0 => {}
             1 => device.write_blocks(start..end, WriteKind::Deallocation).await,
@@ -165,8 +165,8 @@ async fn wait_for_restore(fixture: &Fixture, device: &Device) -> Result<Value> {
     }
 }
 
-/// Hits one or two participants of the restore of `record` at once, and sometimes adds one of the run's faults.
-async fn inject_faults(
+/// Hits one or two participants of the restore or the fill of `record` at once, and sometimes adds one of the run's faults.
+pub async fn inject_faults(
     fixture: &Fixture,
     record: &Value,
     can_lose_data: &mut bool,
