@@ -38,9 +38,6 @@ impl Reconciler {
     /// Handles expired timers and everything that earlier inputs made dirty.
     pub fn process(&mut self, now: Timestamp) {
         self.advance_time(now);
-        if self.is_transaction_held {
-            self.handle_transaction_committed(now);
-        }
         self.reconcile();
         // Last, so that each destination is checked against the state that the next transaction commits.
         if !self.cluster.writes.is_in_flight() {
@@ -51,11 +48,6 @@ impl Reconciler {
     /// Reports that the transaction in flight is durable.
     pub fn handle_transaction_committed(&mut self, now: Timestamp) {
         self.advance_time(now);
-        self.is_transaction_held = self.cluster.hold_transaction();
-        if self.is_transaction_held {
-            // The commit has confirmed the leadership, and the joining nodes may complete the quorum.
-            return self.admit_joining_nodes();
-        }
         let latency = self.cluster.finish_transaction();
         self.moves.pacer.record_store_latency(self.cluster.now, latency);
         self.commands.forget_committed_keys(&self.cluster);

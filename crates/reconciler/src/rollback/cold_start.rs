@@ -83,13 +83,6 @@ pub fn advance_cold_start(cluster: &mut ClusterState, measurements: &FleetMeasur
         && (pending_nodes.any(|node| has_active_member(cluster, node))
             || next.has_restarted_members() && next.may_hide_quorum(true)
             || cluster.volumes.is_empty() && may_hide_names(cluster, &next));
-    let may_wait = match std::env::var("RULE").as_deref() {
-        Ok("one") => {
-            next.pending_nodes.keys().any(|id| may_reveal_rollback(&cluster.nodes[id]))
-                && next.may_hide_quorum(true)
-        }
-        _ => may_wait,
-    };
     if !may_wait {
         end_cold_start(cluster);
     } else if next != *previous {
@@ -114,8 +107,8 @@ fn iter_listed_nodes(cold_start: &ColdStart) -> impl Iterator<Item = NodeId> {
 
 /// Returns whether there was a wait.
 pub fn end_cold_start(cluster: &mut ClusterState) -> bool {
-    let Some(_) = cluster.record.history.cold_start.take() else { return false };
-    resume_nodes(cluster, cluster.nodes.keys().copied().collect());
+    let Some(cold_start) = cluster.record.history.cold_start.take() else { return false };
+    resume_nodes(cluster, iter_listed_nodes(&cold_start).collect());
     true
 }
 
@@ -157,9 +150,7 @@ pub fn describe_missing_witnesses(cluster: &ClusterState, volume: &Volume) -> St
 /// Whether the absent nodes may be the only ones that have saved a new name. If one node is a quorum, that would follow
 /// from any dead node, so it then also takes a possible power loss.
 fn may_hide_names(cluster: &ClusterState, cold_start: &ColdStart) -> bool {
-    if std::env::var("RULE").as_deref() == Ok("one") {
-        return cold_start.may_hide_quorum(true);
-    }
+    // A node without a replica may have joined since the start.
     let is_counted = |node: &Node| {
         node.has_reported()
             && !cold_start.pending_nodes.contains_key(&node.record.id)

@@ -111,9 +111,6 @@ impl ClusterState {
         if cold_start.first_epoch <= if record.is_salvaging() { record.epoch } else { record.history_epoch } {
             return false;
         }
-        if super::witnesses::has_one_rule() {
-            return cold_start.may_hide_quorum(true);
-        }
         let is_pending = |member: &Member| cold_start.pending_nodes.contains_key(&member.node);
         let members = || record.members.iter().filter(|member| member.role != Role::Stale);
         let suspect_count = members()

@@ -277,11 +277,6 @@ impl Publisher {
         }
     }
 
-    pub fn announce_revision(&mut self, revision: StoreRevision) {
-        (self.revision, self.min_saved_revision) = (revision, revision);
-        self.subscribers.keys().for_each(|node| _ = self.changes.entry(*node).or_default());
-    }
-
     pub fn request_update(&mut self, node: NodeId) {
         self.changes.entry(node).or_default();
     }

@@ -19,12 +19,7 @@ pub(crate) struct WitnessProgress {
 /// Returns half of `witness_count`. A cluster of three needs only one, because its last node continues by a lower
 /// `min_copies` or with a new node.
 pub(crate) fn get_quorum_size(witness_count: usize) -> usize {
-    match std::env::var("RULE").as_deref() {
-        Ok("one") => (witness_count / 2 + 1).min(witness_count),
-        Ok("three") => witness_count.div_ceil(2),
-        _ if witness_count == 3 => 1,
-        _ => witness_count.div_ceil(2),
-    }
+    if witness_count == 3 { 1 } else { witness_count.div_ceil(2) }
 }
 
 /// Whether `stored` prepares a promotion, a lower `min_copies` or demotion, starts a salvage, or takes a name or a namespace
@@ -44,20 +39,7 @@ pub(super) fn needs_announcement(stored: &StoredVolume, previous: Option<&Arc<Vo
             && previous.is_none_or(|previous| previous.epoch != stored.record.epoch)
 }
 
-pub(crate) fn has_one_rule() -> bool {
-    std::env::var("RULE").as_deref() == Ok("one")
-}
-
 impl ClusterState {
-    pub fn has_quorum_saved(&self, revision: StoreRevision) -> bool {
-        self.record.history.has_unheard_nodes()
-            || self.record.history.witnesses.as_ref().is_none_or(|witnesses| {
-                [&witnesses.nodes, &witnesses.previous_nodes]
-                    .iter()
-                    .all(|ids| self.get_quorum_revision(ids) >= revision)
-            })
-    }
-
     pub fn replace_witnesses(&mut self, nodes: BTreeSet<NodeId>, previous_nodes: BTreeSet<NodeId>) {
         let revision = self.record.revision.next();
         self.record.history.witnesses = Some(Witnesses { nodes, previous_nodes, revision });

@@ -235,28 +235,6 @@ impl ClusterState {
         Some(transaction)
     }
 
-    /// Returns whether the committed transaction in flight must wait for the witnesses.
-    pub fn hold_transaction(&mut self) -> bool {
-        let (transaction, _) = self.writes.in_flight.as_ref().expect("a transaction is in flight");
-        let is_gated = |key: RecordKey| matches!(key, RecordKey::Volume(_) | RecordKey::Host(_));
-        let revision = transaction.revision;
-        if !super::witnesses::has_one_rule()
-            || !transaction
-                .puts
-                .iter()
-                .map(Record::get_key)
-                .chain(transaction.deletes.iter().copied())
-                .any(is_gated)
-            || self.has_quorum_saved(revision)
-        {
-            return false;
-        }
-        if self.publisher.get_revision() < revision {
-            self.publisher.0.announce_revision(revision);
-        }
-        true
-    }
-
     /// Publishes the transaction in flight, which is durable. Returns how long it took.
     pub fn finish_transaction(&mut self) -> Duration {
         let (transaction, started_at) = self.writes.in_flight.take().expect("a transaction is in flight");

@@ -179,27 +179,3 @@ fn senders_keep_the_inbound_queue_of_a_congested_receiver_short() {
         Ok(())
     });
 }
-
-#[test]
-fn measure_failover() {
-    for limit in [None, Some(BYTES_PER_SECOND)] {
-        check_loaded_fleet(|world| {
-            limit_nodes(world, 0..NODE_COUNT, limit);
-            offer_load(world, 4)?;
-            let epochs = Vec::from_iter(
-                (0..VOLUME_COUNT)
-                    .step_by(NODE_COUNT)
-                    .map(|index| (index, world.get_volume(index).unwrap().epoch)),
-            );
-            let start = world.get_time();
-            world.kill_node(0);
-            while !epochs.iter().all(|(index, epoch)| {
-                world.get_volume(*index).is_some_and(|volume| volume.ready && volume.epoch != *epoch)
-            }) {
-                world.run_for(std::time::Duration::from_millis(1))?;
-            }
-            println!("FAILOVER {limit:?} {:?}", world.get_time() - start);
-            Ok(())
-        });
-    }
-}
