@@ -257,7 +257,7 @@ fn member_that_was_rolled_back_on_another_machine_waits_for_the_delta() {
     model.assert_volume_waits(epoch, "node-3");
 }
 
-/// See docs/known-issues.md.
+/// See the assumptions in docs/guarantees.md.
 #[test]
 #[should_panic(expected = "the volume continues from an outdated record")]
 fn two_nodes_that_were_rolled_back_on_other_machines_are_no_witnesses() {

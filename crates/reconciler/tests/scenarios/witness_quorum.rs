@@ -432,7 +432,7 @@ fn check_rollback_beside_last_node(mut model: Model, continue_volume: impl Fn(&m
     model.assert_volume_waits(epoch, "node-2");
 }
 
-/// See docs/known-issues.md.
+/// See the assumptions in docs/guarantees.md.
 #[test]
 #[should_panic(expected = "the volume continues from an outdated record")]
 fn rollback_to_before_an_override_of_the_quorum_waits_for_the_last_node() {
@@ -524,7 +524,7 @@ fn salvage_waits_for_the_witnesses_only_while_a_quorum_of_them_is_reachable() {
     model.wait_until("the salvage has ended", |model| model.get_volume().ready);
 }
 
-/// See docs/known-issues.md.
+/// See the assumptions in docs/guarantees.md.
 #[test]
 #[should_panic(expected = "the volume continues from an outdated record")]
 fn rollback_to_before_a_salvage_without_a_quorum_waits_for_the_recovered_replica() {

@@ -218,7 +218,7 @@ fn identical_clones_do_not_both_keep_a_path_if_the_refusing_nodes_restart_withou
     });
 }
 
-/// See docs/known-issues.md.
+/// See the assumptions in docs/guarantees.md.
 #[test]
 #[should_panic(expected = "both machines have a path")]
 fn identical_clones_do_not_both_keep_a_path_if_the_refusing_nodes_crash_before_their_saves() {

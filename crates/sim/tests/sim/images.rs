@@ -294,7 +294,7 @@ fn image_of_a_single_replica_from_its_last_second_is_not_served() -> Outcome {
     })
 }
 
-/// See docs/known-issues.md.
+/// See the assumptions in docs/guarantees.md.
 #[test]
 #[should_panic(expected = "was committed from epochs")]
 fn image_that_lacks_only_unreported_writes_is_not_served() {
