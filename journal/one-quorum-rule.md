@@ -11,7 +11,7 @@
 | A rollback to before an override or a salvage without a quorum (two), or to before the absent nodes joined | Not reached, because the lost history stalls in the prototype. A product needs the same overrides, which return these cases |
 | Two more nodes are rolled back; a detach beside a rolled-back member; a node that joined later; two waits after a power loss | Open |
 
-Another 36 of the 151 scenarios of restores and cold starts failed. Most time out because a failover, a drop or a delta waits when exactly half of the nodes or more are down. Two members of a four-node cluster are enough, and today that volume continues. Others assert today's quorum or waits. In one, a volume continued from an outdated record beside a restarted member, because the prototype's quorum saves a revision without that scenario's expectation of it. That was not pursued.
+Another 36 of the 151 scenarios of restores and cold starts failed. Most time out because a failover, a drop or a delta waits when exactly half of the nodes or more are down. Two members of a four-node cluster are enough, and today that volume continues. Others assert today's quorum or waits. Two expect a volume to wait where the prototype continued, and whether that was wrong was not examined.
 
 | Simulator, 8 nodes: from a process's crash until its volumes serve | Today | One rule |
 |---|---|---|
