@@ -89,6 +89,9 @@ pub struct ClusterSummary {
     /// The nodes that have not reported since a restore or rebuild, and may know newer records.
     #[serde(default)]
     pub unreported_nodes: Vec<String>,
+    /// The volumes whose snapshot or backup schedule is overdue.
+    #[serde(default)]
+    pub overdue_volume_count: u64,
     /// Conditions that need an operator's attention.
     pub warnings: Vec<String>,
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
-use crate::{Fill, HostSecret, Role, VolumeSource};
+use crate::{Fill, HostSecret, Role, Schedules, VolumeSource};
 
 define_string_enum! {
     VolumeHealth {
@@ -110,6 +110,9 @@ pub struct Volume {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moving_to: Option<String>,
     pub load_iops: u64,
+    /// Set if the volume has a schedule, or has had a request for a backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protection: Option<crate::Protection>,
     /// What the volume waits for, and what to do next.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub message: Option<String>,
@@ -175,6 +178,8 @@ pub struct VolumeSpec {
     /// Whether writes may be acknowledged without one late replica. Default: false, or the existing volume's value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub demotion: Option<bool>,
+    #[serde(default, skip_serializing_if = "Schedules::is_empty")]
+    pub schedules: Schedules,
     /// Host NQNs to attach. Other attachments are kept, so a second host is `unsafe` unless the volume is shared.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<String>,
@@ -274,6 +279,8 @@ pub struct SetVolumeRequest {
     /// What the first snapshot reserves on each replica, and what scheduled snapshots may take.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub snapshot_space: Option<Size>,
+    #[serde(default, skip_serializing_if = "Schedules::is_empty")]
+    pub schedules: Schedules,
 }
 
 /// `POST /v1/volumes/{name}/attach`. It is `unsafe` if the volume has another host and is not shared.

@@ -8,6 +8,7 @@ mod manifest;
 mod pack;
 mod reader;
 mod repository;
+mod service;
 mod upload;
 
 pub use catalog::{Backup, Listing};
@@ -16,8 +17,10 @@ pub use error::BackupError;
 pub use manifest::BackupDescription;
 pub use reader::BackupReader;
 pub use repository::Repository;
+pub use service::{NodeAccess, ProtectionService, ServiceConfig};
 use tokio_util::task::AbortOnDropHandle;
 pub use upload::SnapshotSource;
+pub use voldrain_storage::ExtentContent;
 
 /// Waits for a task, and passes its panic on. While the runtime stops, it never returns.
 async fn join_task<T>(task: &mut AbortOnDropHandle<T>) -> T {

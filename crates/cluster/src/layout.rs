@@ -143,6 +143,10 @@ impl Layout {
             tls: self.spec.has_tls.then(|| {
                 TlsFiles::in_directory(&self.get_tls_directory(&Identity::Admin(OPERATOR_NAME.to_owned())))
             }),
+            // The nodes refuse to start with an invalid table.
+            repositories: (self.spec.node_settings.get("repositories"))
+                .and_then(|tables| tables.clone().try_into().ok())
+                .unwrap_or_default(),
         }
     }
 

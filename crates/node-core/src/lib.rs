@@ -217,6 +217,11 @@ impl NodeCore {
         self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
     }
 
+    pub fn handle_protection_status(&mut self, status: voldrain_types::ProtectionStatus) {
+        self.outbox.add_protection_status(status);
+        self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+    }
+
     /// Takes what is at the path of each additional disk. Each claim must be durable.
     pub fn handle_found_disks(&mut self, disks: Vec<FoundDisk>) {
         self.found_disks.set_disks(disks, &mut self.outputs);

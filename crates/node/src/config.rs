@@ -1,5 +1,6 @@
 //! Flags and the configuration file. A flag overrides the key of the same name.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,11 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
 use serde::Deserialize;
+use voldrain_backup::{ServiceConfig, check_repository_config};
 use voldrain_disk_io::Backend;
 use voldrain_node_core::MAX_SHARD_COUNT;
 use voldrain_transport::{Credentials, Identity, TlsFiles};
 use voldrain_types::control::Endpoint;
-use voldrain_types::{MAX_NAME_BYTES, check_name_characters};
+use voldrain_types::{MAX_NAME_BYTES, RepositoryConfig, check_name_characters};
 
 use crate::data_directory::read_node_name;
 use crate::disk::{DiskConfig, MIN_LOG_SIZE};
@@ -125,6 +127,15 @@ pub struct NodeArgs {
     #[arg(long, value_name = "SIZE")]
     pub move_bandwidth: Option<ByteSize>,
 
+    /// The most data a second that this node reads for backups [default: what its disks allow]
+    #[arg(long, value_name = "SIZE")]
+    pub backup_bandwidth: Option<ByteSize>,
+
+    /// The places for backups, by name. Only the file has them.
+    #[arg(skip)]
+    #[serde(default)]
+    pub repositories: BTreeMap<String, RepositoryConfig>,
+
     /// How long a thread polls for the next event before it sleeps, such as 200us [default: 0s]
     // It saves a wake-up on each hop of a request. It is off because a node under any steady load then
     // uses a whole core for each running thread. Turn it on where cores are dedicated and depth-1 latency
@@ -190,6 +201,7 @@ pub(crate) struct NodeConfig {
     pub busy_poll: Duration,
     pub time_slice: Option<Duration>,
     pub disk: DiskConfig,
+    pub backup: ServiceConfig,
 }
 
 #[derive(Clone, Debug)]
@@ -266,6 +278,11 @@ impl NodeConfig {
                 backend: get_setting!(io_backend).unwrap_or_default(),
                 is_direct: !get_setting!(buffered_log).unwrap_or(false),
             },
+            backup: ServiceConfig {
+                node_name: name.clone(),
+                max_bytes_per_second: get_setting!(backup_bandwidth).and_then(|size| size.0.try_into().ok()),
+                repositories: file.repositories,
+            },
             data_directory,
             disk_paths,
             disk_paths_file,
@@ -324,6 +341,9 @@ impl NodeConfig {
         check_name_characters("node name", &self.name).map_err(anyhow::Error::msg)?;
         ensure!(!self.controllers.is_empty(), "controllers is not set: pass --controllers HOST:PORT");
         ensure!(self.capacity_bytes != Some(0), "capacity is 0");
+        for (name, config) in &self.backup.repositories {
+            check_repository_config(name, config).map_err(anyhow::Error::msg)?;
+        }
         if let Some(ratio) = self.overcommit_ratio {
             ensure!((1.0..=100.0).contains(&ratio), "overcommit is {ratio}, expected 1 to 100");
             ensure!(self.capacity_bytes.is_none(), "set either capacity or overcommit, not both");
@@ -372,6 +392,7 @@ fn read_file(path: &Path) -> Result<NodeArgs> {
     for directory in [&mut file.data_dir, &mut file.tls_dir].into_iter().flatten() {
         *directory = voldrain_transport::resolve_config_path(path, directory);
     }
+    file.repositories.values_mut().for_each(|repository| repository.resolve_paths(path));
     Ok(file)
 }
 

@@ -107,6 +107,7 @@ impl MemoryCluster {
             revision: Default::default(),
             is_shared: false,
             rate_limits: Default::default(),
+            protection: None,
         };
         self.volumes.insert(nsid, MemoryVolume { record, data: vec![0; VOLUME_SIZE_BYTES as usize] });
         self.set_replicas(nsid, nodes);

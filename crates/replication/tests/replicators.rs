@@ -126,6 +126,7 @@ fn build_record(id: u64) -> VolumeRecord {
         revision: Default::default(),
         is_shared: false,
         rate_limits: Default::default(),
+        protection: None,
     }
 }
 

@@ -31,6 +31,7 @@ impl VolumeShape {
         api::VolumeSpec {
             owner: None,
             claim: None,
+            schedules: Default::default(),
             update_scope: Default::default(),
             name: get_volume_name(index),
             size: api::Size(VOLUME_BYTES),

@@ -80,6 +80,7 @@ impl VolumeRecord {
                 false,
             )),
             rate_limits: Default::default(),
+            protection: None,
             deferrable_replica: None,
             fill: None,
             snapshot_use: Default::default(),

@@ -123,6 +123,8 @@ pub struct VolumeRecord {
     /// Several hosts may be attached. Otherwise at most one is, and no other has had access in `epoch`.
     pub is_shared: bool,
     pub rate_limits: RateLimits,
+    /// `None` if it is the default.
+    pub protection: Option<std::sync::Arc<crate::Protection>>,
     /// The destination of a background replica move for which nothing waits.
     pub deferrable_replica: Option<ReplicaId>,
     /// The leader may let the target acknowledge writes without one late member.

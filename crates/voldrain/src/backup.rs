@@ -20,6 +20,9 @@ pub enum BackupCommand {
         /// A file, a named pipe, or `-` for standard output
         file: PathBuf,
     },
+    /// Upload what has changed in a volume since its previous backup, without pausing it
+    #[command(after_help = "Example:\n  voldrain backup volume db-1 --repository offsite")]
+    Volume(crate::volume_backups::BackupArguments),
 }
 
 #[derive(clap::Args)]
@@ -35,7 +38,10 @@ pub struct RestoreArgs {
 
 impl BackupCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self::Store { file } = self;
+        let file = match self {
+            Self::Store { file } => file,
+            Self::Volume(arguments) => return arguments.run(context).await,
+        };
         let is_stdout = is_standard_output(&file);
         ensure!(
             !(is_stdout && std::io::stdout().is_terminal()),

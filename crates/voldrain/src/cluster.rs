@@ -3,7 +3,7 @@
 use std::env::current_exe;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use voldrain_api::Size;
 use voldrain_cluster::{
     ClusterSpec, DaemonStatus, LocalCluster, Settings, StoreKind, merge_settings, parse_setting,
@@ -87,15 +87,26 @@ pub struct UpArguments {
     /// A key of every node's configuration file, such as shards=2. May be repeated
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
     node_setting: Vec<Settings>,
+    /// A place for backups, such as local=file:///srv/backups. Pass its other keys as in --node-setting
+    /// repositories.NAME.endpoint=URL, with absolute paths. May be repeated
+    #[arg(long, value_name = "NAME=URL", value_parser = parse_repository)]
+    repository: Vec<Settings>,
     /// A key of every controller's configuration file, such as rebuild_after=1m. May be repeated
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
     controller_setting: Vec<Settings>,
+}
+
+fn parse_repository(text: &str) -> Result<Settings> {
+    let (name, url) = text.split_once('=').ok_or_else(|| anyhow::anyhow!("expected NAME=URL"))?;
+    voldrain_types::check_repository_name(name).map_err(anyhow::Error::msg)?;
+    parse_setting(&format!("repositories.'{name}'.url={url}"))
 }
 
 impl ClusterCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let statuses = match &self {
             Self::Up(arguments) => {
+                arguments.create_repository_directories()?;
                 let cluster =
                     LocalCluster::up(&arguments.location.directory, &arguments.build_spec()?).await?;
                 print_message(format!(
@@ -158,6 +169,16 @@ impl Selection {
 }
 
 impl UpArguments {
+    fn create_repository_directories(&self) -> Result<()> {
+        let tables = self.repository.iter().filter_map(|settings| settings["repositories"].as_table());
+        let urls =
+            tables.flat_map(|table| table.values()).filter_map(|repository| repository["url"].as_str());
+        for path in urls.filter_map(|url| url.strip_prefix("file://")).filter(|path| path.starts_with('/')) {
+            std::fs::create_dir_all(path).with_context(|| format!("cannot create {path}"))?;
+        }
+        Ok(())
+    }
+
     fn build_spec(&self) -> Result<ClusterSpec> {
         Ok(ClusterSpec {
             binary: current_exe()?,
@@ -171,7 +192,7 @@ impl UpArguments {
             base_port: self.base_port,
             has_tls: self.tls,
             is_isolated: false,
-            node_settings: merge_settings(&self.node_setting),
+            node_settings: merge_settings(self.repository.iter().chain(&self.node_setting)),
             controller_settings: merge_settings(&self.controller_setting),
         })
     }

@@ -95,7 +95,7 @@ enum NodeCommand {
 enum ClientCommand {
     /// Summarize the cluster's health
     Status,
-    /// List nodes, volumes, snapshots, drains, events, hosts, orphans or controllers
+    /// List nodes, volumes, snapshots, backups, drains, events, hosts, orphans or controllers
     #[command(subcommand)]
     Get(get::GetCommand),
     /// Show one node or volume with its recent events
@@ -110,13 +110,13 @@ enum ClientCommand {
     Transfer(crate::transfer::TransferCommand),
     #[command(flatten)]
     Placement(crate::placement::PlacementCommand),
-    /// Delete a volume, a snapshot, a host or an orphan replica, or remove a node
+    /// Delete a volume, a snapshot, a backup, a host or an orphan replica, or remove a node
     #[command(subcommand)]
     Delete(delete::DeleteCommand),
     /// Accept another disk under a known node name, or declare a disk lost
     #[command(subcommand)]
     Replace(replace::ReplaceCommand),
-    /// Back up the control store
+    /// Back up a volume or the control store
     #[command(subcommand)]
     Backup(crate::backup::BackupCommand),
     /// Override a safety check after a disaster. Can lose data

@@ -33,6 +33,11 @@ pub enum DeleteCommand {
         #[arg(value_name = "VOLUME@NAME", value_parser = parse_snapshot_reference)]
         name: String,
     },
+    /// Delete a backup from its repository, and the data that no other backup needs. It needs no cluster
+    Backup {
+        /// As `get backups` prints it
+        id: voldrain_types::BackupId,
+    },
     /// Delete the record of a host that has no volume. Its next attach gets a new subsystem NQN
     #[command(after_help = "Examples:\n  voldrain delete host NQN\n  voldrain delete host --unused")]
     Host {
@@ -88,8 +93,13 @@ fn parse_snapshot_reference(text: &str) -> Result<String, String> {
 
 impl DeleteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
+        if let Self::Backup { id } = &self {
+            let deletion = crate::volume_backups::delete_backup(context, id).await?;
+            return print_deletion(context, "backup", &id.to_string(), deletion);
+        }
         let client = context.create_client()?;
         let (kind, deletion, name) = match self {
+            Self::Backup { .. } => unreachable!("it has returned"),
             Self::Volume { name, force, keep_snapshots, wait } => {
                 let mut deletion =
                     client.delete_volume(&name, &DeleteVolumeQuery { force, keep_snapshots }).await?;
@@ -125,9 +135,13 @@ impl DeleteCommand {
                 ("node", client.remove_node(&name, &RemoveNodeQuery { force }).await?, name)
             }
         };
-        let outcome = if deletion.existed { "deleted" } else { "does not exist" };
-        context.output.print(&deletion, || format!("{kind} {name:?} {outcome}"))
+        print_deletion(context, kind, &name, deletion)
     }
+}
+
+fn print_deletion(context: &Context, kind: &str, name: &str, deletion: voldrain_api::Deletion) -> Result<()> {
+    let outcome = if deletion.existed { "deleted" } else { "does not exist" };
+    context.output.print(&deletion, || format!("{kind} {name:?} {outcome}"))
 }
 
 async fn delete_unused_hosts(context: &Context, client: &Client) -> Result<()> {

@@ -115,8 +115,10 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
         let lag = volume.lag.map(|lag| ("May lag", lag.nodes.join(", ")));
         let moving_to = volume.moving_to.map(|node| ("Moving to", node));
         let message = volume.message.map(|message| ("Message", message));
-        format_fields(fields.into_iter().chain(slowness).chain(lag).chain(moving_to).chain(message))
-            + &format_section("Replicas", &volume.replicas)
+        let protection = volume.protection.iter().flat_map(crate::volume_backups::describe_protection);
+        format_fields(
+            fields.into_iter().chain(protection).chain(slowness).chain(lag).chain(moving_to).chain(message),
+        ) + &format_section("Replicas", &volume.replicas)
             + &format_section("Replica latency", &activity.replicas)
             + &format_section("Long waits", &activity.long_waits)
             + &format_section("Attachments", &volume.attachments)

@@ -89,6 +89,16 @@ pub enum GetCommand {
         #[arg(long)]
         volume: Option<String>,
     },
+    /// The backups in a repository, oldest first. It reads the repository itself, and needs no cluster
+    #[command(alias = "backup")]
+    Backups {
+        /// A table [repositories.NAME] in the client configuration
+        #[arg(long, value_name = "NAME")]
+        repository: String,
+        /// Only those of volumes with this name
+        #[arg(long)]
+        volume: Option<String>,
+    },
     /// Drains by node, with every volume that blocks them
     #[command(alias = "drain")]
     Drains(ListOptions),
@@ -167,9 +177,13 @@ define_table!(Orphan, |orphan| {
 
 impl GetCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
+        if let Self::Backups { repository, volume } = &self {
+            return crate::volume_backups::list_backups(context, repository, volume.as_deref()).await;
+        }
         let client = context.create_client()?;
         let output = context.output;
         match self {
+            Self::Backups { .. } => unreachable!("it has returned"),
             Self::Nodes { options, state, online, failure_domain, label } => {
                 let query = NodeQuery { state, online, failure_domain, label, ..NodeQuery::default() };
                 let list_rows = async || match &options.names[..] {

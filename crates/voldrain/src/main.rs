@@ -24,6 +24,7 @@ mod node_selection;
 mod output;
 mod ownership;
 mod placement;
+mod progress;
 mod recover;
 mod replace;
 mod rollout;
@@ -40,6 +41,7 @@ mod top;
 mod transfer;
 mod verify;
 mod volume;
+mod volume_backups;
 
 use std::process::ExitCode;
 

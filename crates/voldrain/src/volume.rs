@@ -14,6 +14,7 @@ use crate::manifest::read_manifest;
 use crate::moves::wait_for_move;
 use crate::output::{format_list, format_rows, print_message};
 use crate::verify::verify_volumes;
+use crate::volume_backups::ScheduleArguments;
 
 const APPLY_EXAMPLE: &str = "\
 Example manifest. Only name and size are required:
@@ -136,7 +137,7 @@ pub enum SetCommand {
     /// Change the settings of a volume while it is in use
     #[command(
         after_help = "Examples:\n  voldrain set volume db-1 --shared\n  voldrain set volume db-1 --max-iops 5000 --max-bandwidth 200MiB",
- group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "demotion", "max_iops", "max_bandwidth", "snapshot_space", "claim"]).required(true).multiple(true)
+ group = clap::ArgGroup::new("settings").args(["replicas", "min_copies", "shared", "demotion", "max_iops", "max_bandwidth", "snapshot_space", "claim", "snapshot_interval", "snapshot_count", "backup_interval", "backup_count", "repository"]).required(true).multiple(true)
     )]
     Volume {
         name: String,
@@ -159,6 +160,8 @@ pub enum SetCommand {
         limits: LimitArguments,
         #[command(flatten)]
         wait: WaitOptions,
+        #[command(flatten)]
+        schedules: ScheduleArguments,
     },
 }
 
@@ -216,6 +219,8 @@ pub struct SpecArguments {
     /// Also attach this host. May be repeated with --shared
     #[arg(long = "host", value_name = "NQN")]
     hosts: Vec<String>,
+    #[command(flatten)]
+    schedules: ScheduleArguments,
 }
 
 impl From<SpecArguments> for VolumeSpec {
@@ -241,6 +246,7 @@ impl From<SpecArguments> for VolumeSpec {
             hosts: arguments.hosts,
             owner: arguments.owner,
             claim: None,
+            schedules: arguments.schedules.into(),
         }
     }
 }
@@ -291,6 +297,7 @@ impl VolumeCommand {
                 shared,
                 demotion,
                 limits: LimitArguments { max_iops, max_bandwidth, snapshot_space },
+                schedules,
                 wait,
             }) => {
                 client
@@ -306,6 +313,7 @@ impl VolumeCommand {
                             max_iops,
                             max_bandwidth,
                             snapshot_space,
+                            schedules: schedules.into(),
                         },
                     )
                     .await?;

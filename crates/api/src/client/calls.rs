@@ -213,6 +213,14 @@ impl Client {
         self.call_route(Method::DELETE, &["snapshots", reference], |request| request).await
     }
 
+    pub async fn request_backup(&self, name: &str, request: &BackupVolumeRequest) -> Result<Volume> {
+        self.post_json(&["volumes", name, "backup"], request).await
+    }
+
+    pub async fn cancel_backup(&self, name: &str) -> Result<Volume> {
+        self.call_route(Method::DELETE, &["volumes", name, "backup"], |request| request).await
+    }
+
     pub async fn recover_volume(&self, name: &str, request: &RecoverRequest) -> Result<Volume> {
         self.post_json(&["volumes", name, "recover"], request).await
     }

@@ -1,5 +1,6 @@
 //! The client configuration file.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use reqwest::Url;
@@ -12,10 +13,14 @@ use super::ClientError;
 #[serde(deny_unknown_fields)]
 pub struct ClientConfig {
     /// The URL of each controller, such as `https://10.0.0.1:7400`.
+    #[serde(default)]
     pub endpoints: Vec<String>,
     /// Required with `https` endpoints.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsFiles>,
+    /// For the commands that read backups themselves. The names must be those that the nodes use.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub repositories: BTreeMap<String, voldrain_types::RepositoryConfig>,
 }
 
 impl ClientConfig {
@@ -26,6 +31,7 @@ impl ClientConfig {
         if let Some(tls) = &mut config.tls {
             tls.resolve_paths(path);
         }
+        config.repositories.values_mut().for_each(|repository| repository.resolve_paths(path));
         Ok(config)
     }
 

@@ -113,6 +113,7 @@ fn classify_request(method: &Method, path: &str) -> Permission {
             ["v1", "volumes" | "apply" | "snapshots"] | ["v1", "volumes", _, "grow" | "attach" | "detach"],
         )
         | ("POST", ["v1", "volumes", _, "start-transfer" | "end-transfer" | "revert"])
+        | ("POST" | "DELETE", ["v1", "volumes", _, "backup"])
         | ("DELETE", ["v1", "volumes" | "snapshots", _]) => Permission::Volumes,
         _ => Permission::Admin,
     }

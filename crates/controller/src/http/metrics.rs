@@ -104,6 +104,7 @@ impl ClusterMetrics {
             ("nodes_offline", "Nodes that are offline.", summary.node_count - summary.online_node_count),
             ("disks_faulty", "Disks of online nodes that are missing, refused, hung or failed.", self.faulty_disk_count),
             ("hosts", "Known hosts.", summary.host_count),
+            ("volumes_overdue", "Volumes whose scheduled snapshot or backup is overdue.", summary.overdue_volume_count),
             ("volumes_with_delta", "Volumes that have a delta replica.", volumes.with_delta),
             ("volumes_sharing_failure_domain", "Volumes with two replicas in one failure domain.", self.background.shared_domain_volume_count),
             ("volumes_sharing_upgrade_group", "Volumes with two replicas in different failure domains of one upgrade group.", self.background.shared_group_volume_count),

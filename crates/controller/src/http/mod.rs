@@ -2,6 +2,7 @@
 
 mod access;
 mod activity;
+mod backups;
 mod cluster;
 mod disks;
 mod error;
@@ -74,6 +75,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
         .merge(volumes::build_router())
         .merge(transfers::build_router())
         .merge(snapshots::build_router())
+        .merge(backups::build_router())
         .merge(placement::build_router())
         .merge(quotas::build_router())
         .merge(activity::build_router())

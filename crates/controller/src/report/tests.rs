@@ -45,6 +45,7 @@ fn build_volume(id: u64) -> Record {
         attachments: Vec::new(),
         is_shared: false,
         rate_limits: RateLimits::default(),
+        protection: None,
         lifecycle: Lifecycle::Active,
         deferrable_replica: None,
         fill: None,

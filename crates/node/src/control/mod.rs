@@ -12,6 +12,7 @@ pub(crate) mod lingering_close;
 mod links;
 mod listeners;
 mod machine_cpu;
+mod protection;
 pub(crate) mod service_manager;
 mod stop_marker;
 mod stream;
@@ -90,6 +91,7 @@ struct Node {
     data_directory_usage: Cell<FileSystemUsage>,
     space_policy: SpacePolicy,
     cpu_meter: RefCell<machine_cpu::MachineCpuMeter>,
+    protection: protection::ProtectionDriver,
 }
 
 impl Node {
@@ -148,7 +150,9 @@ pub(crate) async fn serve(
     let other_inventories = additional_disks.borrow_mut().take_inventories();
     let saved = other_inventories.into_iter().fold(saved, SavedInventory::choose_newer);
     let core = NodeCore::new(core_config, vec![directory.get_claim()], saved.inventory.clone());
+    let (protection, statuses) = protection::ProtectionDriver::new(config.backup.clone(), shards.clone());
     let node = Rc::new(Node {
+        protection,
         inventory_writer,
         inventory_save_count: Cell::new(saved.save_count),
         missed_inventory: RefCell::new(Some(Arc::new(saved))),
@@ -174,6 +178,7 @@ pub(crate) async fn serve(
         spawn_local(accept_connections(node.clone(), listener, endpoint::serve_connection));
     }
     spawn_local(report_credentials(node.clone()));
+    spawn_local(protection::report_statuses(node.clone(), statuses));
     node.report_found_disks();
     spawn_local(disks::handle_disk_events(node.clone(), disk_events));
     spawn_local(disks::measure_data_directory(node.clone()));
@@ -227,8 +232,12 @@ fn send_to_shards(node: &Node, command: ShardCommand) {
                 ClusterView { cluster: Some(*cluster), node: Some(*node_id), ..Default::default() };
             view.apply_update(update);
             node.view.send_replace(view);
+            node.protection.handle_update(*node_id, update, true);
         }
-        ShardCommand::Update(update) => node.view.send_modify(|view| view.apply_update(update)),
+        ShardCommand::Update(update) => {
+            node.view.send_modify(|view| view.apply_update(update));
+            node.protection.handle_update(node.view.borrow().node.unwrap_or_default(), update, false);
+        }
         ShardCommand::RenewLease { .. } | ShardCommand::EndUnassignedAssociation(_) => {}
         ShardCommand::Verify { volume, .. }
         | ShardCommand::Demotion(DemotionVerdict { volume, .. })
@@ -296,7 +305,10 @@ async fn handle_shard_events(
             ShardEvent::CloseHostConnection(stream) => {
                 spawn_local(lingering_close::close_connection(stream));
             }
-            ShardEvent::Report(report) => node.update_core(|core, _| core.handle_shard_report(*report)),
+            ShardEvent::Report(mut report) => {
+                node.protection.handle_shard_report(&mut report);
+                node.update_core(|core, _| core.handle_shard_report(*report))
+            }
             ShardEvent::Exited => break,
         }
     }

@@ -4,7 +4,7 @@ use voldrain_engine::Store;
 use voldrain_node_core::{RoutedMessage, ShardCore, ShardDriver};
 use voldrain_nvme::server::{self as nvme, ConnectionKey, ServerConfig};
 use voldrain_replication::{ConnectionId, FinishedRequest, LinkKey, Output, Reply, Request, WireMessage};
-use voldrain_storage::StoreSet;
+use voldrain_storage::{SnapshotData, SnapshotReadError, StoreSet};
 use voldrain_types::{HostRequest, HostResponse, NodeId, Timestamp};
 
 use super::connections::ConnectionRole;
@@ -94,6 +94,10 @@ impl ShardDriver for Shard {
                 self.send_event(ShardEvent::CloseHostConnection(stream));
             }
         }
+    }
+
+    fn handle_snapshot_read(&mut self, tag: u64, result: Result<SnapshotData, SnapshotReadError>) {
+        _ = self.snapshot_replies.remove(tag as usize).send(result);
     }
 
     fn observe_replicator_output(&mut self, output: &mut Output) {

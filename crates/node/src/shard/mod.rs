@@ -29,6 +29,7 @@ use voldrain_disk_io::LocalSubmitter;
 use voldrain_node_core::{RoutedMessage, ShardCommand, ShardReport};
 use voldrain_nvme::server::{ConnectionOptions, Handshake};
 use voldrain_replication::{LinkKey, NodeEgress, ReplicationConfig};
+use voldrain_storage::{SnapshotData, SnapshotRead, SnapshotReadError};
 use voldrain_types::{DiskId, NodeId, RunId, Timestamp, VolumeId};
 
 use self::event_loop::Shard;
@@ -54,6 +55,8 @@ pub(crate) struct HostConnection {
     pub options: ConnectionOptions,
 }
 
+pub(crate) type SnapshotReply = tokio::sync::oneshot::Sender<Result<SnapshotData, SnapshotReadError>>;
+
 pub(crate) enum ShardMessage {
     Command(ShardCommand),
     InboundLink {
@@ -69,6 +72,7 @@ pub(crate) enum ShardMessage {
     HostConnection(Box<HostConnection>),
     AddDisk(DiskId, Box<OpenStore>),
     RemoveDisk(DiskId),
+    ReadSnapshot(Box<(VolumeId, SnapshotRead, SnapshotReply)>),
     Stop,
     FromShard(RoutedMessage),
     /// The descriptor in `slot` has had an event on a thread that did not run the shard.

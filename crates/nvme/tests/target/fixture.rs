@@ -91,6 +91,7 @@ pub fn create_record(id: VolumeId, host: HostId, nsid: u32) -> VolumeRecord {
         revision: Default::default(),
         is_shared: false,
         rate_limits: Default::default(),
+        protection: None,
     }
 }
 

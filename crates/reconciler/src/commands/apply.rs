@@ -14,6 +14,7 @@ use voldrain_types::{
 use super::guards::check_host_confirmed;
 use super::hosts::{check_free_nsids, check_host_count, register_host};
 use super::ownership::{check_quotas, has_ownership, prepare_owner_changes, update_ownership};
+use super::protection::{check_schedules, has_schedules, set_schedules};
 use super::rate_limits::{describe_rate_limits, merge_rate_limits};
 use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};
@@ -134,6 +135,7 @@ fn has_settings(stored: &StoredVolume, spec: &VolumeSpec) -> bool {
         && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
         && has_ownership(stored, spec)
         && spec.snapshot_space.is_none_or(|space| record.snapshot_use.space_bytes == Some(space.0))
+        && has_schedules(record.protection.as_deref(), &spec.schedules)
 }
 
 fn is_satisfied(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -> bool {
@@ -150,7 +152,7 @@ fn check_update_scope(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -
             "it exists with another size, other hosts or other settings",
         )),
         UpdateScope::SizeAndHosts if !has_settings(&cluster.volumes[&id].stored, spec) => {
-            let message = "only an admin may change `owner`, `claim`, `shared`, `demotion`, `max_iops` or `max_bandwidth` of a volume that exists";
+            let message = "only an admin may change `owner`, `claim`, `shared`, `demotion`, `max_iops`, `max_bandwidth` or `schedules` of a volume that exists";
             Err(ApiError::new(ErrorKind::PermissionDenied, message))
         }
         UpdateScope::Nothing | UpdateScope::SizeAndHosts | UpdateScope::Everything => Ok(()),
@@ -172,6 +174,7 @@ fn plan_step<'a>(
     check_limit("the number of hosts", spec.hosts.len(), limits::MAX_HOSTS_PER_VOLUME)?;
     check_limit("the number of replica nodes", spec.replica_nodes.len(), limits::MAX_REPLICA_COUNT.into())?;
     let existing = cluster.index.volume_names.get(&spec.name).copied();
+    check_schedules(cluster, existing, &spec.schedules)?;
     existing.map_or(Ok(()), |id| check_update_scope(cluster, id, spec))?;
     let mut host_count = existing.map_or(0, |id| cluster.volumes[&id].get_record().attachments.len());
     for nqn in BTreeSet::from_iter(&spec.hosts) {
@@ -388,6 +391,7 @@ fn create_volume(
         revision: cluster.record.revision,
         is_shared: spec.shared.unwrap_or(false),
         rate_limits: Default::default(),
+        protection: None,
     };
     cluster.insert_volume(record, Priority::Command);
     let time_ms = cluster.get_unix_time_ms();
@@ -432,6 +436,7 @@ fn extend_volume(cluster: &mut ClusterState, actor: &str, id: VolumeId, spec: &V
         cluster
             .update_volume(id, Priority::Command, |record| record.snapshot_use.space_bytes = Some(space.0));
     }
+    set_schedules(cluster, actor, id, &spec.schedules);
     let current_limits = cluster.volumes[&id].get_record().rate_limits;
     let limits = merge_rate_limits(current_limits, spec);
     if limits != current_limits {

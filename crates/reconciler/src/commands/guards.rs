@@ -65,6 +65,8 @@ pub fn check_records_witnessed(cluster: &ClusterState, command: &Command) -> Res
         | Command::Grow { volume, .. }
         | Command::Detach { volume, .. }
         | Command::SetVolume { volume, .. }
+        | Command::RequestBackup { volume, .. }
+        | Command::CancelBackup { volume }
         | Command::MoveReplica { volume, .. }
         | Command::Move { volume, .. } => match find_volume(cluster, volume) {
             Ok(id) => check_volume_witnessed(cluster, id),
@@ -109,6 +111,8 @@ pub fn check_records_confirmed(
         | Command::Attach { volume, .. }
         | Command::Detach { volume, .. }
         | Command::SetVolume { volume, .. }
+        | Command::RequestBackup { volume, .. }
+        | Command::CancelBackup { volume }
         | Command::MoveReplica { volume, .. }
         | Command::Move { volume, .. } => check_volume_confirmed(cluster, volume),
         Command::DeleteVolume { volume, force: true } | Command::Recover { volume, .. } | Command::Verify { volume } => {

@@ -6,6 +6,7 @@ mod guards;
 mod hosts;
 mod nodes;
 pub(crate) mod ownership;
+pub(crate) mod protection;
 mod rate_limits;
 mod recover;
 mod replicas;
@@ -91,6 +92,13 @@ pub enum Command {
         name: String,
     },
     SetQuota(api::QuotaRequest),
+    RequestBackup {
+        volume: String,
+        request: api::BackupVolumeRequest,
+    },
+    CancelBackup {
+        volume: String,
+    },
     SetHostSecret(api::HostSecretRequest),
     /// With `force`, also if it has a secret.
     DeleteHost {
@@ -311,6 +319,10 @@ impl Reconciler {
                 let is_started = self.commands.snapshots.start_deletion(cluster, id, actor, &volume, name)?;
                 return Ok((!is_started).then(|| accept_deletion(cluster, false)));
             }
+            Command::RequestBackup { volume, request } => {
+                protection::request_backup(cluster, actor, volume, request)
+            }
+            Command::CancelBackup { volume } => protection::cancel_backup(cluster, actor, volume),
             Command::Grow { volume, request } => grow_volume(cluster, actor, volume, &request),
             Command::Attach { volume, request } => attach_volume(cluster, actor, volume, request),
             Command::Detach { volume, request } => detach_volume(cluster, actor, volume, &request),

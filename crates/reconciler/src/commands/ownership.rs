@@ -55,6 +55,8 @@ pub fn check_ownership(cluster: &ClusterState, actor: &str, command: &Command) -
         | Command::Attach { volume, .. }
         | Command::Detach { volume, .. }
         | Command::SetVolume { volume, .. }
+        | Command::RequestBackup { volume, .. }
+        | Command::CancelBackup { volume }
         | Command::Move { volume, .. }
         | Command::MoveReplica { volume, .. }
         | Command::Recover { volume, .. }
@@ -204,6 +206,7 @@ pub fn update_ownership(cluster: &mut ClusterState, actor: &str, id: VolumeId, s
         stored.owner = spec.owner.clone().or(stored.owner.take());
         stored.claim = spec.claim.clone().or(stored.claim.take());
     });
+    super::protection::copy_owner(cluster, id);
 }
 
 pub fn set_quota(

@@ -123,6 +123,7 @@ pub fn set_volume(
     let accepted = apply_to_existing(cluster, actor, id, |spec| {
         (spec.owner, spec.claim) = (request.owner.clone(), request.claim.clone());
         (spec.demotion, spec.snapshot_space) = (request.demotion, request.snapshot_space);
+        spec.schedules = request.schedules.clone();
         (spec.shared, spec.max_iops, spec.max_bandwidth) =
             (request.shared, request.max_iops, request.max_bandwidth);
     })?;

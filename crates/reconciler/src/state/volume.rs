@@ -65,6 +65,8 @@ pub(crate) struct VolumeObservation {
     pub snapshots: Option<Vec<voldrain_types::SnapshotStatus>>,
     /// When the leader may next ask the target for a change of the snapshots of clones.
     pub next_snapshot_change_at: Timestamp,
+    /// The latest that the node of a target has reported.
+    pub protection: Option<Box<voldrain_types::ProtectionStatus>>,
     pub replicas: SmallVec<[ReplicaStatus; 3]>,
     /// `None` until a target has reported to this leader. It outlives that target's epoch, run and stream.
     pub lag: Option<super::lagging::ReportedLag>,

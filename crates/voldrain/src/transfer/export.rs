@@ -1,74 +1,133 @@
-//! Reads a volume in order, and passes it to the thread that writes the destination.
+//! Reads a volume or a backup in order, and passes it to the thread that writes the destination.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::{Context as _, Result};
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, oneshot};
 use voldrain_api::{Client, TransferKind};
+use voldrain_backup::{BackupReader, ExtentContent, Repository};
+use voldrain_types::{BLOCK_SIZE, BackupId};
 
 use super::export_file::{ExportFile, Source};
 use super::segments::{Segment, split_chunk};
 use super::session::{Session, Summary};
 use super::{CHUNK_BYTES, MAX_CONCURRENT_CHUNKS};
+use crate::progress::Progress;
 
-/// One chunk of the volume.
-struct Chunk {
-    data: Bytes,
-    segments: Vec<Segment>,
+/// Returns `None` for stdout.
+fn open_destination(path: &Path, size_bytes: u64) -> Result<Option<ExportFile>> {
+    (path.as_os_str() != "-").then(|| ExportFile::open(path, size_bytes)).transpose()
 }
 
 pub async fn export_volume(client: &Client, name: &str, path: &Path) -> Result<Summary> {
     let volume = client.get_volume(name).await?;
     let size_bytes = volume.size_bytes;
-    let mut file = (path.as_os_str() != "-").then(|| ExportFile::open(path, size_bytes)).transpose()?;
+    let mut file = open_destination(path, size_bytes)?;
     let session = Session::start(client, &volume, TransferKind::Export, size_bytes).await?;
     let can_resume = file.as_ref().is_some_and(ExportFile::can_resume);
     let copy = async {
-        let attachment = session.attachment.clone();
-        let source = Source { subsystem_nqn: attachment.subsystem_nqn, nsid: attachment.nsid, size_bytes };
-        let start = file.as_mut().map_or(Ok(0), |file| file.start(source))?;
+        let identity = format!("{}/{}", session.attachment.subsystem_nqn, session.attachment.nsid);
+        let start = file.as_mut().map_or(Ok(0), |file| file.start(Source { identity, size_bytes }))?;
         session.record_progress(start, 0);
-        let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
-        let (result_sender, result) = oneshot::channel();
-        // A write to a pipe can block for ever, so the process must not wait for this thread at its exit.
-        std::thread::spawn(move || result_sender.send(write_chunks(receiver, file)).is_ok());
-        let write = async { result.await?.with_context(|| format!("cannot write {}", path.display())) };
-        tokio::try_join!(write, read_chunks(&session, start, size_bytes, sender)).map(drop)
+        let chunks = read_volume(&session, start, size_bytes).inspect_ok(|chunk| {
+            session.record_progress(chunk.iter().map(Segment::get_length).sum(), count_data_bytes(chunk))
+        });
+        copy_chunks(chunks, file, path).await
     };
     session.run(can_resume, copy).await
 }
 
-async fn read_chunks(session: &Session<'_>, start: u64, end: u64, sender: mpsc::Sender<Chunk>) -> Result<()> {
-    let read_chunk = async |offset_bytes: u64| {
+fn count_data_bytes(chunk: &[Segment]) -> u64 {
+    chunk.iter().filter(|segment| matches!(segment, Segment::Data { .. })).map(Segment::get_length).sum()
+}
+
+fn read_volume(session: &Session<'_>, start: u64, end: u64) -> impl Stream<Item = Result<Vec<Segment>>> {
+    let read_chunk = move |offset_bytes: u64| async move {
         let length = (end - offset_bytes).min(CHUNK_BYTES as u64) as usize;
         let result = session.volume.read(offset_bytes, length).await;
         let data = result.with_context(|| format!("cannot read at offset {offset_bytes}"))?;
-        anyhow::Ok(Chunk { segments: split_chunk(offset_bytes, data.clone()).collect(), data })
+        Ok(split_chunk(offset_bytes, data).collect())
     };
-    let offsets = futures::stream::iter((start..end).step_by(CHUNK_BYTES));
-    let mut chunks = std::pin::pin!(offsets.map(read_chunk).buffered(MAX_CONCURRENT_CHUNKS));
-    while let Some(chunk) = chunks.try_next().await? {
-        let data_segments = chunk.segments.iter().filter(|segment| matches!(segment, Segment::Data { .. }));
-        session.record_progress(chunk.data.len() as u64, data_segments.map(Segment::get_length).sum());
-        // The writer has failed, and reports why.
-        if sender.send(chunk).await.is_err() {
-            break;
-        }
+    futures::stream::iter((start..end).step_by(CHUNK_BYTES)).map(read_chunk).buffered(MAX_CONCURRENT_CHUNKS)
+}
+
+pub async fn export_backup(repository: &Repository, id: &BackupId, path: &Path) -> Result<Summary> {
+    let (started_at, backup) = (Instant::now(), repository.find_backup(id.volume_uuid, id.number).await?);
+    let description =
+        backup.ok_or_else(|| voldrain_backup::BackupError::UnknownBackup(id.to_string()))?.description;
+    let size_bytes = description.size_bytes;
+    let mut file = open_destination(path, size_bytes)?;
+    let source = Source { identity: description.snapshot_uuid.to_string(), size_bytes };
+    let start = file.as_mut().map_or(Ok(0), |file| file.start(source))?;
+    let reader = BackupReader::open(repository, id.volume_uuid, id.number, start / BLOCK_SIZE as u64).await?;
+    let (progress, mut copied_bytes) = (Progress::new("export", size_bytes), 0);
+    progress.set_position(start);
+    let chunks = futures::stream::try_unfold(reader, read_backup).inspect_ok(|chunk| {
+        progress.set_position(progress.get_position() + chunk.iter().map(Segment::get_length).sum::<u64>());
+        copied_bytes += count_data_bytes(chunk);
+    });
+    copy_chunks(chunks, file, path).await.with_context(|| format!("cannot export backup {id}"))?;
+    let duration_ms = started_at.elapsed().as_millis() as u64;
+    Ok(Summary { volume: description.volume_name, size_bytes, copied_bytes, duration_ms })
+}
+
+async fn read_backup(mut reader: BackupReader) -> Result<Option<(Vec<Segment>, BackupReader)>> {
+    let size_bytes = reader.description.size_bytes;
+    let get_offset = |block: u64| block.saturating_mul(BLOCK_SIZE as u64).min(size_bytes);
+    let build_zeros = |offset_bytes, end| Segment::Zeros { offset_bytes, length_bytes: end - offset_bytes };
+    let (mut chunk, mut offset_bytes) = (Vec::new(), get_offset(reader.get_next_block()));
+    if offset_bytes == size_bytes {
+        return Ok(None);
     }
-    Ok(())
+    for extent in reader.read_extents(CHUNK_BYTES).await? {
+        let ExtentContent::Data(data) = extent.content else { unreachable!("the reader returns only data") };
+        chunk.push(build_zeros(offset_bytes, get_offset(extent.blocks.start)));
+        chunk.extend(split_chunk(get_offset(extent.blocks.start), data));
+        offset_bytes = get_offset(extent.blocks.end);
+    }
+    chunk.push(build_zeros(offset_bytes, get_offset(reader.get_next_block())));
+    chunk.retain(|segment| segment.get_length() > 0);
+    Ok(Some((chunk, reader)))
+}
+
+/// The segments of `chunks` ascend without a gap.
+async fn copy_chunks(
+    chunks: impl Stream<Item = Result<Vec<Segment>>>,
+    file: Option<ExportFile>,
+    path: &Path,
+) -> Result<()> {
+    let (sender, receiver) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
+    let (result_sender, result) = oneshot::channel();
+    // A write to a pipe can block for ever, so the process must not wait for this thread at its exit.
+    std::thread::spawn(move || result_sender.send(write_chunks(receiver, file)).is_ok());
+    let write = async { result.await?.with_context(|| format!("cannot write {}", path.display())) };
+    let read = async move {
+        let mut chunks = std::pin::pin!(chunks);
+        // If the writer has failed, it reports why.
+        while let Some(chunk) = chunks.try_next().await?
+            && sender.send(chunk).await.is_ok()
+        {}
+        Ok(())
+    };
+    tokio::try_join!(biased; read, write).map(drop)
 }
 
 /// Without a `file` it writes to stdout.
-fn write_chunks(mut receiver: mpsc::Receiver<Chunk>, file: Option<ExportFile>) -> Result<()> {
-    let mut chunks = std::iter::from_fn(|| receiver.blocking_recv());
+fn write_chunks(mut receiver: mpsc::Receiver<Vec<Segment>>, file: Option<ExportFile>) -> Result<()> {
+    let mut segments = std::iter::from_fn(|| receiver.blocking_recv()).flatten();
     let Some(mut file) = file else {
-        let mut stdout = std::io::stdout().lock();
-        chunks.try_for_each(|chunk| stdout.write_all(&chunk.data))?;
+        let mut stdout = std::io::BufWriter::with_capacity(CHUNK_BYTES, std::io::stdout().lock());
+        segments.try_for_each(|segment| match segment {
+            Segment::Data { data, .. } => stdout.write_all(&data),
+            Segment::Zeros { length_bytes, .. } => {
+                std::io::copy(&mut std::io::repeat(0).take(length_bytes), &mut stdout).map(drop)
+            }
+        })?;
         return Ok(stdout.flush()?);
     };
-    chunks.flat_map(|chunk| chunk.segments).try_for_each(|segment| file.write_segment(&segment))?;
+    segments.try_for_each(|segment| file.write_segment(&segment))?;
     file.finish()
 }

@@ -21,11 +21,11 @@ const CHECKPOINT_INTERVAL_BYTES: u64 = 256 << 20;
 /// An image has the volume's data, so only its owner reads it.
 const FILE_MODE: u32 = 0o600;
 
-/// Identifies one attachment, during which no other host has written to the volume.
+/// Contents that do not change.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Source {
-    pub subsystem_nqn: String,
-    pub nsid: u32,
+    /// Names a backup's snapshot, or one attachment, during which no other host has written to the volume.
+    pub identity: String,
     pub size_bytes: u64,
 }
 
@@ -48,6 +48,7 @@ pub struct ExportFile {
     progress: Progress,
     written_bytes: u64,
     unverified_ranges: Vec<WrittenRange>,
+    unverified_bytes: u64,
 }
 
 impl ExportFile {
@@ -92,6 +93,7 @@ impl ExportFile {
             progress: Progress::default(),
             written_bytes: 0,
             unverified_ranges: Vec::new(),
+            unverified_bytes: 0,
         })
     }
 
@@ -123,6 +125,7 @@ impl ExportFile {
                 self.file.write_all_at(data, *offset_bytes)?;
                 let (length_bytes, hash) = (data.len(), XxHash3_64::oneshot(data));
                 self.unverified_ranges.push(WrittenRange { offset_bytes: *offset_bytes, length_bytes, hash });
+                self.unverified_bytes += length_bytes as u64;
             }
             &Segment::Zeros { offset_bytes, length_bytes } if self.path.is_none() => {
                 let flags = FallocateFlags::ZERO_RANGE | FallocateFlags::KEEP_SIZE;
@@ -131,7 +134,7 @@ impl ExportFile {
             Segment::Zeros { .. } => {}
         }
         self.written_bytes += segment.get_length();
-        if self.written_bytes >= self.progress.durable_bytes + CHECKPOINT_INTERVAL_BYTES {
+        if self.unverified_bytes >= CHECKPOINT_INTERVAL_BYTES {
             self.write_checkpoint()?;
         }
         Ok(())
@@ -149,7 +152,7 @@ impl ExportFile {
                 "it returns other data at offset {offset_bytes} than was written"
             );
         }
-        self.progress.durable_bytes = self.written_bytes;
+        (self.progress.durable_bytes, self.unverified_bytes) = (self.written_bytes, 0);
         if let Some(path) = &self.path {
             let contents = serde_json::to_vec(&self.progress)?;
             write_file_atomically(&path.with_added_extension("progress"), &contents, FILE_MODE)?;

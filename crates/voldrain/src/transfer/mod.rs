@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::context::Context;
+use crate::volume_backups::open_repository;
 
 /// The size of a request to the volume, which is the most that one NVMe command carries.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -34,10 +35,15 @@ pub enum TransferCommand {
     },
     /// Copy a detached volume to a sparse raw image or a block device. Repeat it to resume
     #[command(
-        after_help = "Examples:\n  voldrain export db-1 db-1.img\n  voldrain export db-1 - | zstd > db-1.img.zst"
+        after_help = "Examples:\n  voldrain export db-1 db-1.img\n  voldrain export db-1 - | zstd > db-1.img.zst",
+        allow_missing_positional = true
     )]
     Export {
-        volume: String,
+        #[arg(required_unless_present = "from_backup")]
+        volume: Option<String>,
+        /// Copy this backup instead, straight from its repository
+        #[arg(long, value_name = "ID", conflicts_with = "volume")]
+        from_backup: Option<voldrain_types::BackupId>,
         /// The image to create or replace, the device to overwrite, or - for stdout
         file: PathBuf,
     },
@@ -45,13 +51,22 @@ pub enum TransferCommand {
 
 impl TransferCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let client = context.create_client()?;
         match self {
             Self::Import { volume, file, raw } => {
+                let client = context.create_client()?;
                 context.output.print_row(&import::import_image(&client, &volume, &file, raw).await?)
             }
-            Self::Export { volume, file } => {
-                let summary = export::export_volume(&client, &volume, &file).await?;
+            Self::Export { volume, from_backup, file } => {
+                let summary = match from_backup {
+                    Some(id) => {
+                        export::export_backup(&open_repository(context, &id.repository).await?, &id, &file)
+                            .await?
+                    }
+                    None => {
+                        export::export_volume(&context.create_client()?, &volume.unwrap_or_default(), &file)
+                            .await?
+                    }
+                };
                 if file.as_os_str() == "-" { Ok(()) } else { context.output.print_row(&summary) }
             }
         }

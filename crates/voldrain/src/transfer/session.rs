@@ -7,7 +7,6 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use voldrain_api::{self as api, Client, EndTransferRequest, HostSecret, StartTransferRequest, TransferKind};
 use voldrain_client::{Endpoint, Host, HostConfig, Volume};
@@ -15,20 +14,19 @@ use voldrain_nvme::auth::Secret;
 
 use crate::context::WaitOptions;
 use crate::output::{format_size, print_message};
+use crate::progress::Progress;
 use crate::tables::define_table;
 
 const SERVING_WAIT: WaitOptions = WaitOptions { no_wait: false, timeout: Duration::from_secs(120) };
-/// Where stderr is no terminal, a line replaces the progress bar this often.
-const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Serialize)]
 pub struct Summary {
-    volume: String,
+    pub volume: String,
     /// The extent that was transferred, zeros included.
-    size_bytes: u64,
+    pub size_bytes: u64,
     /// The blocks other than zeros that this run has written.
-    copied_bytes: u64,
-    duration_ms: u64,
+    pub copied_bytes: u64,
+    pub duration_ms: u64,
 }
 
 define_table!(Summary, |summary| {
@@ -48,8 +46,7 @@ pub struct Session<'a> {
     /// An earlier attempt was still attached.
     pub is_resumed: bool,
     started_at: Instant,
-    bar: ProgressBar,
-    next_line_at: Cell<Instant>,
+    progress: Progress,
     copied_bytes: Cell<u64>,
 }
 
@@ -85,11 +82,7 @@ impl<'a> Session<'a> {
         }
         let (volume, host, attachment) =
             result.with_context(|| format!("cannot connect to volume {name}"))?;
-        let style = ProgressStyle::with_template("[{bar:40}] {bytes}/{total_bytes} {bytes_per_sec} {eta}")?;
-        let bar = ProgressBar::new(total_bytes)
-            .with_style(style.progress_chars("=> "))
-            .with_finish(ProgressFinish::AndClear);
-        let (next_line_at, copied_bytes) = (Cell::new(started_at + PROGRESS_LINE_INTERVAL), Cell::new(0));
+        let (progress, copied_bytes) = (Progress::new(kind.as_str(), total_bytes), Cell::new(0));
         Ok(Self {
             client,
             kind,
@@ -99,8 +92,7 @@ impl<'a> Session<'a> {
             attachment,
             is_resumed,
             started_at,
-            bar,
-            next_line_at,
+            progress,
             copied_bytes,
         })
     }
@@ -108,12 +100,7 @@ impl<'a> Session<'a> {
     /// Counts `length_bytes` as done, of which `copied_bytes` were written as data.
     pub fn record_progress(&self, length_bytes: u64, copied_bytes: u64) {
         self.copied_bytes.update(|sum| sum + copied_bytes);
-        self.bar.inc(length_bytes);
-        if self.bar.is_hidden() && Instant::now() >= self.next_line_at.get() {
-            self.next_line_at.set(Instant::now() + PROGRESS_LINE_INTERVAL);
-            let [done, total] = [self.bar.position(), self.bar.length().unwrap_or_default()].map(format_size);
-            print_message(format!("{}: {done} of {total}", self.kind));
-        }
+        self.progress.set_position(self.progress.get_position() + length_bytes);
     }
 
     /// Runs `copy` until it ends or SIGINT arrives, and detaches unless it has failed and `can_resume`.
@@ -123,7 +110,7 @@ impl<'a> Session<'a> {
             result = copy => result,
             _ = tokio::signal::ctrl_c() => Err(crate::Incomplete("interrupted".into()).into()),
         };
-        self.bar.finish_and_clear();
+        self.progress.clear_bar();
         self.host.close().await;
         if result.is_err() && can_resume {
             let host_nqn = &self.attachment.host_nqn;
@@ -139,7 +126,7 @@ impl<'a> Session<'a> {
         result.with_context(|| format!("cannot {kind} volume {name}"))?;
         Ok(Summary {
             volume: name.clone(),
-            size_bytes: self.bar.position(),
+            size_bytes: self.progress.get_position(),
             copied_bytes: self.copied_bytes.get(),
             duration_ms: self.started_at.elapsed().as_millis() as u64,
         })

@@ -206,8 +206,12 @@ async fn controller_names_its_etcd_certificate_while_it_cannot_reach_etcd() {
          --etcd-key-file etcd/admin/voldrain/tls.key"
     ));
     let tls = Some(TlsFiles::in_directory(&workspace.get_path("pki/admin/local")));
-    let client =
-        voldrain_api::Client::new(&ClientConfig { endpoints: vec![format!("https://{api}")], tls }).unwrap();
+    let client = voldrain_api::Client::new(&ClientConfig {
+        endpoints: vec![format!("https://{api}")],
+        tls,
+        ..Default::default()
+    })
+    .unwrap();
     let get_status = async || client.get_statuses().await.remove(0).1;
     wait_until("the controller answers", async || get_status().await.is_ok()).await;
     let status = get_status().await.unwrap();

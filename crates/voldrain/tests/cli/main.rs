@@ -29,4 +29,5 @@ mod snapshots;
 mod tls;
 mod transfer;
 mod upgrade;
+mod volume_backups;
 mod volumes;

@@ -15,7 +15,7 @@ use crate::harness::{HOST_NQN, Workspace, wait_for_outcome, wait_until};
 const MIB: usize = 1 << 20;
 const BINARY: &str = env!("CARGO_BIN_EXE_voldrain");
 
-fn generate_bytes(length: usize, seed: u64) -> Vec<u8> {
+pub fn generate_bytes(length: usize, seed: u64) -> Vec<u8> {
     let mut bytes = vec![0; length];
     StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
     bytes

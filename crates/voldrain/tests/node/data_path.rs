@@ -94,6 +94,7 @@ impl ScriptedCluster {
             revision: Default::default(),
             is_shared: false,
             rate_limits: Default::default(),
+            protection: None,
         };
         let update = Update {
             revision: StoreRevision(epoch.0 * 100),

@@ -111,7 +111,7 @@ fn run_outside_runtime<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
 pub fn build_client(api_addresses: &[SocketAddr], tls: Option<TlsFiles>) -> Client {
     let scheme = if tls.is_some() { "https" } else { "http" };
     let endpoints = api_addresses.iter().map(|address| format!("{scheme}://{address}")).collect();
-    Client::new(&ClientConfig { endpoints, tls }).unwrap()
+    Client::new(&ClientConfig { endpoints, tls, ..Default::default() }).unwrap()
 }
 
 pub async fn start_nodes(

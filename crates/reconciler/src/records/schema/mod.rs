@@ -4,6 +4,7 @@ mod cluster;
 mod disk;
 mod host;
 mod node;
+mod protection;
 mod rollout;
 mod volume;
 

@@ -4,6 +4,7 @@ use voldrain_schema::define_schema;
 use voldrain_types::{MembershipVersion, ReplicaId};
 
 use super::host::DetachedHosts;
+use super::protection::Protection;
 
 define_schema! {
     message StoredVolume for crate::StoredVolume {
@@ -71,6 +72,7 @@ define_schema! {
         17 => is_shared: bool,
         20 => revision: u64,
         21 => rate_limits: RateLimits,
+        300 => protection: Option<Protection>,
         30 => history_epoch: u64,
         40 => deferrable_replica: Option<u64>,
         200 => allows_demotion: bool,

@@ -8,6 +8,7 @@ mod host;
 mod inventory;
 mod node;
 mod peer;
+mod protection;
 mod snapshot;
 mod status;
 mod update;
@@ -19,6 +20,7 @@ use self::credentials::CredentialStatus;
 use self::demotion::{DemotionVerdict, LagReport};
 use self::disk::{DiskClaim, FoundDisk};
 use self::node::{Hello, NodeStatistics};
+use self::protection::ProtectionStatus;
 use self::snapshot::{SnapshotChange, SnapshotOutcome};
 use self::status::{Report, VerifyResult};
 use self::update::Update;
@@ -38,6 +40,7 @@ define_schema! {
         6 => GenerationAdvanced { 1 => disks: Vec<DiskClaim>, },
         60 => DisksFound { 1 => disks: Vec<FoundDisk>, },
         200 => LagReports { 1 => reports: Vec<LagReport>, },
+        300 => ProtectionStatuses { 1 => statuses: Vec<ProtectionStatus>, },
         220 => SnapshotsChanged {
             1 => request_id: u64,
             2 => outcome: SnapshotOutcome,

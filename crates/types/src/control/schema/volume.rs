@@ -2,6 +2,8 @@
 
 use voldrain_schema::define_schema;
 
+use super::protection::Protection;
+
 define_schema! {
     message VolumeRecord for crate::VolumeRecord {
         1 => id: u64,
@@ -23,6 +25,7 @@ define_schema! {
         17 => is_shared: bool,
         20 => revision: u64,
         21 => rate_limits: RateLimits,
+        300 => protection: Option<Protection>,
         30 => history_epoch: u64,
         40 => deferrable_replica: Option<u64>,
         200 => allows_demotion: bool,

@@ -1,0 +1,194 @@
+//! `backup volume`, `get backups`, `delete backup`, restores and schedules, with a directory as the repository.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
+use crate::transfer::generate_bytes;
+
+const MIB: usize = 1 << 20;
+
+/// `options` are those of `cluster up`. The volume `v` has 64 MiB, and its target is on node-0.
+async fn start_cluster(options: &str) -> Workspace {
+    let workspace = Workspace::new().await;
+    let url = format!("file://{}", workspace.get_path("my backups").display());
+    workspace.run_ok(&format!("cluster up --dir cluster --nodes 3 --repository 'r={url}' {options}")).await;
+    workspace.run_ok("create volume v --size 64MiB --target-node node-0").await;
+    workspace
+}
+
+/// Returns the contents of the volume `v`, which start with `length` random bytes if it was empty.
+pub async fn import_random_bytes(workspace: &Workspace, length: usize, seed: u64) -> Vec<u8> {
+    workspace.write_file("image", generate_bytes(length, seed));
+    workspace.run_ok("import v image").await;
+    export_source(workspace, "v").await
+}
+
+pub async fn export_source(workspace: &Workspace, source: &str) -> Vec<u8> {
+    workspace.run_ok(&format!("export {source} exported")).await;
+    fs::read(workspace.get_path("exported")).unwrap()
+}
+
+pub fn get_id(backup: &Value) -> &str {
+    backup["id"].as_str().unwrap()
+}
+
+async fn export_backup(workspace: &Workspace, backup: &Value) -> Vec<u8> {
+    export_source(workspace, &format!("--from-backup {}", get_id(backup))).await
+}
+
+async fn get_protection(workspace: &Workspace) -> Value {
+    workspace.get_json("get volumes v").await[0]["protection"].take()
+}
+
+async fn wait_for_progress(workspace: &Workspace) {
+    wait_until("the backup runs", async || get_protection(workspace).await["finished_bytes"].is_u64()).await;
+}
+
+#[tokio::test]
+async fn backups_are_incremental_and_readable_without_the_cluster() {
+    let workspace = start_cluster("").await;
+    let first_contents = import_random_bytes(&workspace, 20 * MIB, 1).await;
+    workspace.run_ok("create snapshot first --volume v").await;
+    let first = workspace.get_json("backup volume v --repository r").await;
+    let image = fs::File::create(workspace.get_path("image")).unwrap();
+    image.write_all_at(&generate_bytes(MIB, 2), MIB as u64).unwrap();
+    workspace.run_ok("import v image").await;
+    workspace.run_ok("move v --to node-1").await;
+    let second_contents = export_source(&workspace, "v").await;
+    let second = workspace.get_json("backup volume v --repository r").await;
+    let older = workspace.get_json("backup volume v --repository r --snapshot first").await;
+    let full = workspace.get_json("backup volume v --repository r --full").await;
+    let backups = json!([older, first, second, full]);
+    assert_eq!(select_field(&backups, "changed_bytes"), json!([20 * MIB, 20 * MIB, MIB, 19 * MIB]));
+    assert_eq!(get_protection(&workspace).await["last_backup"], full);
+
+    workspace.run_ok("cluster down --dir cluster").await;
+    assert_eq!(
+        select_field(&workspace.get_json("get backups --repository r").await, "id"),
+        select_field(&backups, "id")
+    );
+    assert!(export_backup(&workspace, &first).await == first_contents);
+    for existed in [true, false] {
+        assert_eq!(
+            workspace.get_json(&format!("delete backup {}", get_id(&first))).await["existed"],
+            existed
+        );
+    }
+    workspace.run(&format!("export --from-backup {} x", get_id(&first))).await.expect_error("does not exist");
+    assert!(export_backup(&workspace, &older).await == first_contents);
+    assert!(export_backup(&workspace, &second).await == second_contents);
+    let arguments = ["export", "--from-backup", get_id(&full), "-"];
+    assert!(
+        workspace.build_command("voldrain").args(arguments).output().await.unwrap().stdout == second_contents
+    );
+}
+
+#[tokio::test]
+async fn backup_outlasts_a_drain_a_crash_and_a_restart_of_the_controller() {
+    // No backup of 8 MiB ends on node-0 or node-1 within the test's timeout.
+    let workspace = start_cluster("--node-setting backup_bandwidth=1KiB").await;
+    let config = workspace.read_file("cluster/node-2/config.toml").replace("1KiB", "1GiB");
+    workspace.write_file("cluster/node-2/config.toml", config);
+    workspace.run_ok("cluster stop --dir cluster node-2").await;
+    workspace.run_ok("cluster start --dir cluster node-2").await;
+    workspace.run_ok("wait").await;
+    workspace.run_ok("cordon node-2 --label test").await;
+    let contents = import_random_bytes(&workspace, 8 * MIB, 1).await;
+    let backup = workspace.spawn("backup volume v --repository r -o json");
+    wait_for_progress(&workspace).await;
+    workspace.run("backup volume v --repository r --no-wait").await.expect_error("has not ended");
+
+    workspace.run_ok("drain node-0 --label test").await;
+    // The backup stays that of the moment at which it began.
+    import_random_bytes(&workspace, 8 * MIB, 2).await;
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    workspace.run_ok("uncordon node-2 --label test").await;
+    workspace.run_ok("cluster kill --dir cluster node-1").await;
+    let backup = wait_for_outcome(backup).await.expect_exit_code(0).parse_json();
+    assert!(export_backup(&workspace, &backup).await == contents);
+    assert_eq!(workspace.get_json("get backups --repository r").await.as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn cancelled_or_misdirected_backup_names_its_cause() {
+    let workspace = start_cluster("--node-setting backup_bandwidth=1KiB").await;
+    import_random_bytes(&workspace, 8 * MIB, 1).await;
+    workspace
+        .run("backup volume v --repository other")
+        .await
+        .expect_error("node-0 has no [repositories.other]");
+    workspace.run("backup volume v --repository r --snapshot s").await.expect_error("has no snapshot \"s\"");
+    workspace.run("backup volume absent --repository r").await.expect_error("not found");
+    workspace.run("get backups --repository other").await.expect_error("no table [repositories.other]");
+    workspace.run("delete backup r:v/1").await.expect_exit_code(2);
+    let backup = workspace.spawn("backup volume v --repository r");
+    wait_for_progress(&workspace).await;
+    workspace.run_ok("backup volume v --cancel").await;
+    assert!(wait_for_outcome(backup).await.expect_exit_code(1).stderr.contains("it was cancelled"));
+    assert_eq!(workspace.get_json("get backups --repository r").await, json!([]));
+    fs::remove_dir_all(workspace.get_path("my backups")).unwrap();
+    workspace.run("backup volume v --repository r").await.expect_error("my backups does not exist");
+    // No temporary snapshot is left, so the volume takes as many as ever.
+    for index in 0..64 {
+        workspace.run_ok(&format!("create snapshot s{index} --volume v")).await;
+    }
+}
+
+#[tokio::test]
+async fn schedules_keep_their_counts_across_a_move_and_log_no_event() {
+    let workspace = start_cluster("").await;
+    workspace.run_ok("create snapshot manual --volume v").await;
+    let manual = workspace.get_json("backup volume v --repository r").await;
+    for (settings, cause) in [
+        ("--backup-interval 1s", "needs a repository"),
+        ("--snapshot-count 2", "needs snapshot_interval"),
+        ("--snapshot-interval 1s --snapshot-count 61", "limit"),
+        ("--snapshot-interval 1ms", "expected 1s to 365d"),
+    ] {
+        workspace.run(&format!("set volume v {settings}")).await.expect_error(cause);
+    }
+    let settings =
+        "--snapshot-interval 1s --snapshot-count 2 --backup-interval 1s --backup-count 2 --repository r";
+    workspace.run_ok(&format!("set volume v {settings}")).await;
+    workspace.run_ok("move v --to node-1").await;
+    let wait_for_expiry = async |listing: &str, key: &str| {
+        let mut expiring = None;
+        wait_until("a scheduled result is replaced", async || {
+            let keys = select_field(&workspace.get_json(listing).await, key).as_array().unwrap().clone();
+            expiring = expiring.take().or(keys.last().filter(|_| keys.len() > 1).cloned());
+            keys.len() == 3 && expiring.as_ref().is_some_and(|key| !keys.contains(key))
+        })
+        .await
+    };
+    wait_for_expiry("get snapshots", "name").await;
+    let events = workspace.get_json("get events v").await;
+    wait_for_expiry("get backups --repository r", "id").await;
+    assert_eq!(workspace.get_json("get events v").await, events);
+    assert_ne!(get_protection(&workspace).await["last_backup"], manual);
+
+    fs::rename(workspace.get_path("my backups"), workspace.get_path("unmounted")).unwrap();
+    let has_warning =
+        async || workspace.get_json("status").await["warnings"].to_string().contains("volume v");
+    wait_until("the failure is a warning", async || has_warning().await).await;
+    workspace.run_ok("set volume v --snapshot-interval 0s --backup-interval 0s").await;
+    assert!(!has_warning().await);
+    assert_eq!(workspace.get_json("get snapshots").await[0]["name"], "manual");
+}
+
+#[tokio::test]
+async fn scheduled_backup_has_the_volume_of_a_manifest() {
+    let workspace = start_cluster("").await;
+    let contents = import_random_bytes(&workspace, MIB, 1).await;
+    let volume =
+        json!({"name": "v", "size": "64MiB", "schedules": {"backup_interval": "1s", "repository": "r"}});
+    workspace.write_file("volumes.json", json!({ "volumes": [volume] }).to_string());
+    assert_eq!(workspace.get_json("apply -f volumes.json").await["updated_count"], 1);
+    assert_eq!(workspace.get_json("apply -f volumes.json").await["unchanged_count"], 1);
+    wait_until("a backup exists", async || get_protection(&workspace).await["last_backup"].is_object()).await;
+    let backup = workspace.get_json("get backups --repository r --volume v").await[0].take();
+    assert!(backup["scheduled"] == true && export_backup(&workspace, &backup).await == contents);
+}
