@@ -41,3 +41,26 @@ pub struct StartTransferRequest {
 pub struct EndTransferRequest {
     pub kind: TransferKind,
 }
+
+/// `POST /v1/volumes/{name}/allocation`. It is a `conflict` while the target moves or its replica is incomplete.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AllocationRequest {
+    /// In bytes, and a multiple of 4,096.
+    #[serde(default)]
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ByteRange {
+    pub start: u64,
+    pub end: u64,
+}
+
+/// From the requested offset up to `next_offset`, the volume is zeros outside `ranges`, unless a host writes meanwhile.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Allocation {
+    /// Ascending. They may have zeros too.
+    pub ranges: Vec<ByteRange>,
+    pub next_offset: u64,
+}

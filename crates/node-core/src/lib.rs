@@ -61,7 +61,7 @@ pub struct Config {
     pub random_seed: u64,
 }
 
-/// For the shards, in order. `Verify`, `Demotion` and `ChangeSnapshots` are for the volume's shard, and the others are for every shard.
+/// For the shards, in order. Those that name a volume are for its shard, and the others are for every shard.
 #[derive(Clone, Debug)]
 pub enum ShardCommand {
     Snapshot {
@@ -81,6 +81,12 @@ pub enum ShardCommand {
         request_id: u64,
         volume: VolumeId,
         change: voldrain_types::SnapshotChange,
+    },
+    ListAllocation {
+        request_id: u64,
+        volume: VolumeId,
+        epoch: voldrain_types::Epoch,
+        first_block: u64,
     },
     Verify {
         request_id: u64,

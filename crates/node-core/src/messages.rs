@@ -119,6 +119,9 @@ impl NodeCore {
                 ControllerMessage::ChangeSnapshots { request_id, volume, change } => {
                     ShardCommand::ChangeSnapshots { request_id, volume, change }
                 }
+                ControllerMessage::ListAllocation { request_id, volume, epoch, first_block } => {
+                    ShardCommand::ListAllocation { request_id, volume, epoch, first_block }
+                }
                 ControllerMessage::Verify { request_id, volume, is_deferrable } => {
                     ShardCommand::Verify { request_id, volume, is_deferrable }
                 }

@@ -166,6 +166,12 @@ pub trait ShardDriver {
             ShardCommand::ChangeSnapshots { request_id, volume, change } => {
                 return self.get_core().replicator.change_snapshots(now, request_id, volume, change);
             }
+            ShardCommand::ListAllocation { request_id, volume, epoch, first_block } => {
+                let core = self.get_core();
+                let allocation = core.replicator.list_allocation(volume, epoch, first_block);
+                let answer = NodeMessage::AllocationListed { request_id, allocation };
+                return core.reporter.get_pending().command_results.push(answer);
+            }
             ShardCommand::Verify { request_id, volume, is_deferrable } => {
                 return self.get_core().replicator.start_verify(now, request_id, volume, is_deferrable);
             }

@@ -173,6 +173,7 @@ impl Reconciler {
         let stopping = self.cluster.nodes.values().filter(|node| is_awaiting_shutdown(node));
         self.cluster.work.changed_nodes.extend(stopping.map(|node| node.record.id));
         self.outputs.extend(self.commands.verifications.expire(self.cluster.now));
+        self.outputs.extend(self.commands.allocations.expire_queries(self.cluster.now));
         self.host_access.advance_initiators(&mut self.cluster);
         self.start_background_work();
         self.host_access.finish_rotations(&mut self.cluster);

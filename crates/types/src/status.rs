@@ -233,6 +233,14 @@ impl HostStatus {
     }
 }
 
+/// The blocks of a volume that may have data, from a requested block up to `next_block`. All others are zeros.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Allocation {
+    /// The first block and the end of each range, ascending.
+    pub ranges: Vec<(u64, u64)>,
+    pub next_block: u64,
+}
+
 /// The outcome of comparing a volume's in-sync replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VerifyReport {

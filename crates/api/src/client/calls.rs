@@ -213,6 +213,10 @@ impl Client {
         self.call_route(Method::DELETE, &["snapshots", reference], |request| request).await
     }
 
+    pub async fn list_allocation(&self, name: &str, request: &AllocationRequest) -> Result<Allocation> {
+        self.post_json(&["volumes", name, "allocation"], request).await
+    }
+
     pub async fn request_backup(&self, name: &str, request: &BackupVolumeRequest) -> Result<Volume> {
         self.post_json(&["volumes", name, "backup"], request).await
     }

@@ -27,7 +27,7 @@ fn list_allowed_changes(identity: &str) -> Vec<&'static str> {
         }
         "volumes/local" => {
             "apply volumes volume volume/grow volume/attach volume/detach volume/verify \
-             volume/backup volume/start-transfer volume/end-transfer volume/revert snapshots snapshots/{name}"
+             volume/allocation volume/backup volume/start-transfer volume/end-transfer volume/revert snapshots snapshots/{name}"
         }
         _ => "",
     };

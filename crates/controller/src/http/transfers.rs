@@ -7,11 +7,14 @@ use voldrain_reconciler::Command;
 
 use super::ServerState;
 use super::error::HttpResult;
-use super::extract::{Body, LeaderAccess, Name};
+use super::extract::{Body, LeaderAccess, Name, respond_to_command};
 use super::volumes::get_volume;
 
 pub fn build_router() -> OpenApiRouter<ServerState> {
-    OpenApiRouter::new().routes(routes!(start_transfer)).routes(routes!(end_transfer))
+    OpenApiRouter::new()
+        .routes(routes!(start_transfer))
+        .routes(routes!(end_transfer))
+        .routes(routes!(list_allocation))
 }
 
 /// Attach a temporary host for an import or export, unless the volume has another host
@@ -68,4 +71,15 @@ async fn end_transfer(
     access.execute_command(Command::Detach { volume: name.clone(), request }).await?;
     access.execute_command(Command::DeleteHost { host_nqn, force: true }).await?;
     get_volume(access, Name(name)).await
+}
+
+/// List the next ranges of a volume that may have data
+#[utoipa::path(post, path = "/v1/volumes/{name}/allocation", tag = "volumes", params(("name" = String, Path)),
+    request_body = AllocationRequest, responses((status = OK, body = Allocation)))]
+async fn list_allocation(
+    access: LeaderAccess,
+    Name(volume): Name,
+    Body(request): Body<AllocationRequest>,
+) -> HttpResult<Allocation> {
+    respond_to_command!(access, Command::ListAllocation { volume, offset_bytes: request.offset }, Allocation)
 }

@@ -241,6 +241,7 @@ fn send_to_shards(node: &Node, command: ShardCommand) {
         ShardCommand::RenewLease { .. } | ShardCommand::EndUnassignedAssociation(_) => {}
         ShardCommand::Verify { volume, .. }
         | ShardCommand::Demotion(DemotionVerdict { volume, .. })
+        | ShardCommand::ListAllocation { volume, .. }
         | ShardCommand::ChangeSnapshots { volume, .. } => {
             return node.shards.get_volume_shard(*volume).send(ShardMessage::Command(command));
         }

@@ -107,6 +107,7 @@ pub fn check_records_confirmed(
         | Command::Revert { volume, .. }
         | Command::CreateSnapshot(voldrain_api::SnapshotRequest { volume, .. })
         | Command::DeleteSnapshot { volume, .. }
+        | Command::ListAllocation { volume, .. }
         | Command::Grow { volume, .. }
         | Command::Attach { volume, .. }
         | Command::Detach { volume, .. }

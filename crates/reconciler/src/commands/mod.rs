@@ -1,5 +1,6 @@
 //! Operator commands. Each is validated before it changes anything, and answered after its commit.
 
+mod allocation;
 mod apply;
 mod fills;
 mod guards;
@@ -85,6 +86,10 @@ pub enum Command {
     },
     Verify {
         volume: String,
+    },
+    ListAllocation {
+        volume: String,
+        offset_bytes: u64,
     },
     CreateSnapshot(api::SnapshotRequest),
     DeleteSnapshot {
@@ -179,6 +184,7 @@ pub enum Reply {
     Deleted(api::Deletion),
     Volume(Box<api::Volume>),
     Verified(api::Verification),
+    Allocation(api::Allocation),
     Snapshot(api::Snapshot),
     Host(api::Host),
     Quota(api::Quota),
@@ -233,6 +239,7 @@ pub(crate) struct PendingCommands {
     /// The pending commands for which `Command::needs_record_holder` is true.
     holder_commands: BTreeSet<CommandId>,
     pub verifications: verify::Verifications,
+    pub allocations: allocation::AllocationQueries,
     pub snapshots: snapshots::SnapshotCommands,
 }
 
@@ -274,6 +281,7 @@ impl Reconciler {
         if self.commands.uncommitted.len()
             + self.commands.unsaved.len()
             + self.commands.verifications.count_pending()
+            + self.commands.allocations.count_pending()
             + self.commands.snapshots.count_pending()
             >= MAX_PENDING_COMMANDS
         {
@@ -335,6 +343,12 @@ impl Reconciler {
                     Some(id),
                     crate::validation::find_volume(cluster, &volume)?,
                 )?;
+                self.send_message(node, message);
+                return Ok(None);
+            }
+            Command::ListAllocation { volume, offset_bytes } => {
+                let (node, message) =
+                    self.commands.allocations.start_query(cluster, id, &volume, offset_bytes)?;
                 self.send_message(node, message);
                 return Ok(None);
             }

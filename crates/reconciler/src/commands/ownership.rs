@@ -57,6 +57,7 @@ pub fn check_ownership(cluster: &ClusterState, actor: &str, command: &Command) -
         | Command::SetVolume { volume, .. }
         | Command::RequestBackup { volume, .. }
         | Command::CancelBackup { volume }
+        | Command::ListAllocation { volume, .. }
         | Command::Move { volume, .. }
         | Command::MoveReplica { volume, .. }
         | Command::Recover { volume, .. }

@@ -421,6 +421,7 @@ impl Model {
                 return self.demotion_verdicts.extend(verdicts);
             }
             ControllerMessage::EndUnassignedAssociation { .. } => unreachable!("no model node reports one"),
+            ControllerMessage::ListAllocation { .. } => return,
             ControllerMessage::ChangeSnapshots { .. } => return self.snapshot_request_count += 1,
             ControllerMessage::ShutdownPermitted => return node.is_shutdown_permitted = true,
             ControllerMessage::Verify { request_id, .. } => {

@@ -44,6 +44,18 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.context.outputs.extend(outcome.map(|outcome| Output::SnapshotsChanged { request_id, outcome }));
     }
 
+    /// See `Target::list_allocation`.
+    pub fn list_allocation(
+        &mut self,
+        volume: VolumeId,
+        epoch: voldrain_types::Epoch,
+        first_block: u64,
+    ) -> Option<voldrain_types::Allocation> {
+        let mut allocation = None;
+        self.with_target(volume, |target, env| allocation = target.list_allocation(env, epoch, first_block));
+        allocation
+    }
+
     /// Compares the in-sync replicas of a volume whose target is here. `Output::VerifyFinished` follows.
     pub fn start_verify(&mut self, now: Timestamp, request_id: u64, volume: VolumeId, is_deferrable: bool) {
         self.context.now = now;

@@ -17,7 +17,7 @@ impl Target {
     }
 
     /// Returns `None` unless the local replica and the log together have every write.
-    fn find_nonzero_blocks(&self, env: &TargetEnv, blocks: &Range<u64>) -> Option<Range<u64>> {
+    pub(super) fn find_nonzero_blocks(&self, env: &TargetEnv, blocks: &Range<u64>) -> Option<Range<u64>> {
         let state = env.replica.get_state(env.context).filter(|state| {
             state.is_complete()
                 && state.delta_start.is_none()

@@ -6,6 +6,7 @@
 mod abandoned;
 mod activation;
 mod admission;
+mod allocation;
 mod demotion;
 mod discards;
 mod env;

@@ -111,6 +111,7 @@ impl NodeProcess {
             }
             ShardCommand::Verify { volume, .. }
             | ShardCommand::Demotion(DemotionVerdict { volume, .. })
+            | ShardCommand::ListAllocation { volume, .. }
             | ShardCommand::ChangeSnapshots { volume, .. } => {
                 let index = usize::from(volume.get_shard_index(environment.settings.shard_count));
                 index..index + 1

@@ -1,13 +1,14 @@
 //! Reads a volume or a backup in order, and passes it to the thread that writes the destination.
 
 use std::io::{Read, Write};
+use std::ops::Range;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, oneshot};
-use voldrain_api::{Client, TransferKind};
+use voldrain_api::{Allocation, AllocationRequest, ByteRange, Client, TransferKind};
 use voldrain_backup::{BackupReader, ExtentContent, Repository};
 use voldrain_types::{BLOCK_SIZE, BackupId};
 
@@ -16,6 +17,11 @@ use super::segments::{Segment, split_chunk};
 use super::session::{Session, Summary};
 use super::{CHUNK_BYTES, MAX_CONCURRENT_CHUNKS};
 use crate::progress::Progress;
+
+/// The reads need no controller, so they wait no longer for one.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
+/// What is read whole after a listing has failed.
+const UNLISTED_BYTES: u64 = 1 << 30;
 
 /// Returns `None` for stdout.
 fn open_destination(path: &Path, size_bytes: u64) -> Result<Option<ExportFile>> {
@@ -44,14 +50,48 @@ fn count_data_bytes(chunk: &[Segment]) -> u64 {
     chunk.iter().filter(|segment| matches!(segment, Segment::Data { .. })).map(Segment::get_length).sum()
 }
 
+fn build_zeros(offset_bytes: u64, end: u64) -> Segment {
+    Segment::Zeros { offset_bytes, length_bytes: end - offset_bytes }
+}
+
+/// Returns the next parts of the volume from `start` on, each with whether it may have data, and their end.
+async fn plan_reads(client: &Client, name: &str, start: u64, end: u64) -> (Vec<(Range<u64>, bool)>, u64) {
+    let listing = tokio::time::timeout(
+        LISTING_TIMEOUT,
+        client.list_allocation(name, &AllocationRequest { offset: start }),
+    )
+    .await;
+    let listing = listing.ok().and_then(Result::ok).filter(|allocation| allocation.next_offset > start);
+    // No other host writes, so a listing stays true. Without one, everything is read.
+    let Allocation { ranges, next_offset } = listing.unwrap_or_else(|| {
+        let next_offset = start + UNLISTED_BYTES;
+        Allocation { ranges: vec![ByteRange { start, end: next_offset }], next_offset }
+    });
+    let (mut parts, mut offset_bytes, end) = (Vec::new(), start, next_offset.min(end));
+    for range in ranges.into_iter().filter(|range| range.start < end) {
+        parts.push((offset_bytes..range.start, false));
+        offset_bytes = range.end.min(end);
+        let starts = (range.start..offset_bytes).step_by(CHUNK_BYTES);
+        parts.extend(starts.map(|start| (start..offset_bytes.min(start + CHUNK_BYTES as u64), true)));
+    }
+    parts.push((offset_bytes..end, false));
+    parts.retain(|(bytes, _)| !bytes.is_empty());
+    (parts, end)
+}
+
 fn read_volume(session: &Session<'_>, start: u64, end: u64) -> impl Stream<Item = Result<Vec<Segment>>> {
-    let read_chunk = move |offset_bytes: u64| async move {
-        let length = (end - offset_bytes).min(CHUNK_BYTES as u64) as usize;
-        let result = session.volume.read(offset_bytes, length).await;
-        let data = result.with_context(|| format!("cannot read at offset {offset_bytes}"))?;
-        Ok(split_chunk(offset_bytes, data).collect())
+    let plans = futures::stream::unfold(start, move |start| async move {
+        if start < end { Some(plan_reads(session.client, &session.name, start, end).await) } else { None }
+    });
+    let read_part = move |(bytes, may_have_data): (Range<u64>, bool)| async move {
+        if !may_have_data {
+            return Ok(vec![build_zeros(bytes.start, bytes.end)]);
+        }
+        let result = session.volume.read(bytes.start, (bytes.end - bytes.start) as usize).await;
+        let data = result.with_context(|| format!("cannot read at offset {}", bytes.start))?;
+        Ok(split_chunk(bytes.start, data).collect())
     };
-    futures::stream::iter((start..end).step_by(CHUNK_BYTES)).map(read_chunk).buffered(MAX_CONCURRENT_CHUNKS)
+    plans.flat_map(futures::stream::iter).map(read_part).buffered(MAX_CONCURRENT_CHUNKS)
 }
 
 pub async fn export_backup(repository: &Repository, id: &BackupId, path: &Path) -> Result<Summary> {
@@ -77,7 +117,6 @@ pub async fn export_backup(repository: &Repository, id: &BackupId, path: &Path) 
 async fn read_backup(mut reader: BackupReader) -> Result<Option<(Vec<Segment>, BackupReader)>> {
     let size_bytes = reader.description.size_bytes;
     let get_offset = |block: u64| block.saturating_mul(BLOCK_SIZE as u64).min(size_bytes);
-    let build_zeros = |offset_bytes, end| Segment::Zeros { offset_bytes, length_bytes: end - offset_bytes };
     let (mut chunk, mut offset_bytes) = (Vec::new(), get_offset(reader.get_next_block()));
     if offset_bytes == size_bytes {
         return Ok(None);

@@ -37,9 +37,9 @@ define_table!(Summary, |summary| {
 });
 
 pub struct Session<'a> {
-    client: &'a Client,
+    pub client: &'a Client,
     kind: TransferKind,
-    name: String,
+    pub name: String,
     host: Host,
     pub volume: Volume,
     pub attachment: api::Attachment,

@@ -24,6 +24,7 @@ mod placement;
 mod rollout;
 mod rollout_gate;
 mod rollout_report;
+mod s3_backups;
 mod snapshot_copies;
 mod snapshots;
 mod tls;

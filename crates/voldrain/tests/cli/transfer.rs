@@ -181,3 +181,26 @@ async fn import_starts_at_the_file_offset_of_stdin() {
     wait_for_outcome(child).await.expect_exit_code(0);
     assert!(export_volume(&workspace).await == contents[512..]);
 }
+
+#[tokio::test]
+async fn export_reads_only_what_is_allocated_before_and_after_a_restart() {
+    // Reading all of it would take a day.
+    let workspace = start_cluster("", "64GiB --max-bandwidth 1MiB").await;
+    let image = File::create(workspace.get_path("image")).unwrap();
+    let offsets =
+        Vec::from_iter((0..70).map(|index| index * ((900 << 20) + 8192)).chain([(64 << 30) - 4096]));
+    offsets.iter().for_each(|&offset| image.write_all_at(&generate_bytes(4096, offset), offset).unwrap());
+    workspace.run_ok("import v image").await;
+    for _ in 0..2 {
+        assert_eq!(workspace.get_json("export v exported").await["copied_bytes"], offsets.len() * 4096);
+        let (exported, mut block) = (File::open(workspace.get_path("exported")).unwrap(), [0; 4096]);
+        for &offset in &offsets {
+            exported.read_exact_at(&mut block, offset).unwrap();
+            assert!(block[..] == generate_bytes(4096, offset), "offset {offset}");
+        }
+        workspace.run_ok("set volume v --max-bandwidth 0").await;
+        workspace.run_ok("cluster down --dir cluster").await;
+        workspace.run_ok("cluster up --dir cluster --nodes 3").await;
+        workspace.run_ok("wait").await;
+    }
+}

@@ -22,7 +22,7 @@ use self::disk::{DiskClaim, FoundDisk};
 use self::node::{Hello, NodeStatistics};
 use self::protection::ProtectionStatus;
 use self::snapshot::{SnapshotChange, SnapshotOutcome};
-use self::status::{Report, VerifyResult};
+use self::status::{Allocation, Report, VerifyResult};
 use self::update::Update;
 use crate::control;
 
@@ -40,6 +40,10 @@ define_schema! {
         6 => GenerationAdvanced { 1 => disks: Vec<DiskClaim>, },
         60 => DisksFound { 1 => disks: Vec<FoundDisk>, },
         200 => LagReports { 1 => reports: Vec<LagReport>, },
+        301 => AllocationListed {
+            1 => request_id: u64,
+            2 => allocation: Option<Allocation>,
+        },
         300 => ProtectionStatuses { 1 => statuses: Vec<ProtectionStatus>, },
         220 => SnapshotsChanged {
             1 => request_id: u64,
@@ -72,6 +76,12 @@ define_schema! {
         9 => SetDataAside,
         70 => EndUnassignedAssociation { 1 => host: u32, },
         200 => DemotionVerdicts { 1 => verdicts: Vec<DemotionVerdict>, },
+        300 => ListAllocation {
+            1 => request_id: u64,
+            2 => volume: u64,
+            3 => epoch: u64,
+            4 => first_block: u64,
+        },
         220 => ChangeSnapshots {
             1 => request_id: u64,
             2 => volume: u64,
