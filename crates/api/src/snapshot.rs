@@ -65,6 +65,8 @@ pub enum VolumeSource {
     Snapshot(String),
     /// The contents of that volume at one moment after the request.
     Volume(String),
+    /// The `id` of a backup. The controller cannot read it, so the request must have its size and logical block size.
+    Backup(String),
 }
 
 impl std::fmt::Display for VolumeSource {
@@ -72,6 +74,7 @@ impl std::fmt::Display for VolumeSource {
         match self {
             Self::Snapshot(reference) => write!(formatter, "snapshot {reference}"),
             Self::Volume(name) => write!(formatter, "volume {name}"),
+            Self::Backup(id) => write!(formatter, "backup {id}"),
         }
     }
 }

@@ -17,7 +17,7 @@ pub use error::BackupError;
 pub use manifest::BackupDescription;
 pub use reader::BackupReader;
 pub use repository::Repository;
-pub use service::{NodeAccess, ProtectionService, ServiceConfig};
+pub use service::{NodeAccess, ProtectionService, RestoreRead, ServiceConfig};
 use tokio_util::task::AbortOnDropHandle;
 pub use upload::SnapshotSource;
 pub use voldrain_storage::ExtentContent;

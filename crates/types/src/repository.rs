@@ -79,3 +79,27 @@ impl FromStr for BackupId {
         })
     }
 }
+
+/// What a `FillSource::External` names. Its text is that of `backup`, then a space and the owner if there is one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RestoreSource {
+    pub backup: BackupId,
+    /// The node refuses a backup that has another owner. Only it can read the repository.
+    pub required_owner: Option<String>,
+}
+
+impl std::fmt::Display for RestoreSource {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}", self.backup)?;
+        self.required_owner.iter().try_for_each(|owner| write!(formatter, " {owner}"))
+    }
+}
+
+impl FromStr for RestoreSource {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (id, owner) = text.split_once(' ').map_or((text, None), |(id, owner)| (id, Some(owner)));
+        Ok(Self { backup: id.parse()?, required_owner: owner.map(str::to_owned) })
+    }
+}

@@ -14,7 +14,7 @@ use crate::manifest::read_manifest;
 use crate::moves::wait_for_move;
 use crate::output::{format_list, format_rows, print_message};
 use crate::verify::verify_volumes;
-use crate::volume_backups::ScheduleArguments;
+use crate::volume_backups::{ScheduleArguments, complete_restores};
 
 const APPLY_EXAMPLE: &str = "\
 Example manifest. Only name and size are required:
@@ -190,6 +190,9 @@ pub struct SpecArguments {
     /// Copy this volume as it is now, without pausing it
     #[arg(long, value_name = "VOLUME", group = "source")]
     from_volume: Option<String>,
+    /// Restore this backup, as `get backups` prints it
+    #[arg(long, value_name = "ID", group = "source")]
+    from_backup: Option<voldrain_types::BackupId>,
     /// The number of full replicas [default: the length of --replica-nodes, or else 3]
     #[arg(long, value_name = "COUNT")]
     replicas: Option<u8>,
@@ -232,7 +235,8 @@ impl From<SpecArguments> for VolumeSpec {
             source: arguments
                 .from_snapshot
                 .map(VolumeSource::Snapshot)
-                .or(arguments.from_volume.map(VolumeSource::Volume)),
+                .or(arguments.from_volume.map(VolumeSource::Volume))
+                .or(arguments.from_backup.map(|id| VolumeSource::Backup(id.to_string()))),
             snapshot_space: arguments.limits.snapshot_space,
             replicas: arguments.replicas,
             replica_nodes: arguments.replica_nodes,
@@ -256,7 +260,8 @@ impl VolumeCommand {
         let client = &context.create_client()?;
         match self {
             Self::Create(CreateCommand::Volume { spec, wait }) => {
-                let spec = VolumeSpec::from(*spec);
+                let mut spec = VolumeSpec::from(*spec);
+                complete_restores(context, client, std::slice::from_mut(&mut spec)).await?;
                 // A controller of 0.3.0 ignores its `update_scope`, and would change an existing volume of that name.
                 let plan = client.apply(&ApplyRequest { volumes: vec![spec.clone()], dry_run: true }).await;
                 let differs = match plan {
@@ -381,6 +386,7 @@ async fn apply_manifest(
 ) -> Result<()> {
     let mut request = read_manifest(&file)?;
     request.dry_run |= dry_run;
+    complete_restores(context, client, &mut request.volumes).await?;
     let result = client.apply(&request).await?;
     if !request.dry_run {
         let copies = request.volumes.iter().filter(|spec| spec.source.is_some());

@@ -1,15 +1,17 @@
 //! `backup volume`, and the commands that read a repository themselves and so need no cluster.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail};
+use futures::TryStreamExt;
 use serde::Serialize;
 use uuid::Uuid;
 use voldrain_api::{
     BackupSummary, BackupVolumeRequest, Client, ClientConfig, Deletion, ErrorKind, Interval, Schedules,
-    Volume,
+    Volume, VolumeSource, VolumeSpec,
 };
-use voldrain_backup::{Backup, Repository};
+use voldrain_backup::{Backup, BackupError, Repository};
 use voldrain_types::BackupId;
 
 use crate::Incomplete;
@@ -18,6 +20,7 @@ use crate::output::{format_boolean, format_size, format_time, print_message};
 use crate::progress::Progress;
 use crate::tables::define_table;
 
+const LOOKUP_CONCURRENCY: usize = 16;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The backup needs no controller, so the command outlasts their absence for this long.
@@ -194,6 +197,42 @@ pub async fn open_repository(context: &Context, name: &str) -> Result<Repository
     let config = ClientConfig::load(&path)?.repositories.remove(name);
     let config = config.with_context(|| format!("{} has no table [repositories.{name}]", path.display()))?;
     Ok(Repository::open(name, &config).await?)
+}
+
+/// Gives each new volume that restores a backup its size and logical block size, if the client can read the repository.
+pub async fn complete_restores(context: &Context, client: &Client, specs: &mut [VolumeSpec]) -> Result<()> {
+    let (mut restores, mut repositories) = (Vec::new(), BTreeMap::new());
+    let configs = ClientConfig::load(&context.get_config_path()?)?.repositories;
+    for spec in specs {
+        let Some(VolumeSource::Backup(text)) = &spec.source else { continue };
+        let id: BackupId =
+            text.parse().map_err(anyhow::Error::msg).with_context(|| format!("volume {}", spec.name))?;
+        let Some(config) = configs.get(&id.repository) else { continue };
+        if !repositories.contains_key(&id.repository) {
+            repositories.insert(id.repository.clone(), Repository::open(&id.repository, config).await?);
+        }
+        restores.push(Ok((spec, id)));
+    }
+    let complete_spec = async |(spec, id): (&mut VolumeSpec, BackupId)| {
+        match client.get_volume(&spec.name).await {
+            Err(error) if error.get_kind() == Some(ErrorKind::NotFound) => {}
+            result => return Ok(result.map(drop)?),
+        }
+        let backup = repositories[&id.repository].find_backup(id.volume_uuid, id.number).await?;
+        let backup = backup.ok_or_else(|| BackupError::UnknownBackup(id.to_string()))?.description;
+        let (name, block_size) = (&spec.name, backup.logical_block_size);
+        if spec.size.0 == 0 {
+            spec.size.0 = backup.size_bytes;
+        } else if spec.size.0 < backup.size_bytes {
+            let [size, needed] = [spec.size.0, backup.size_bytes].map(format_size);
+            bail!("volume {name}: its size of {size} is below the {needed} of backup {id}");
+        }
+        if *spec.logical_block_size.get_or_insert(block_size) != block_size {
+            bail!("volume {name}: logical_block_size must be {block_size}, like that of backup {id}");
+        }
+        Ok(())
+    };
+    futures::stream::iter(restores).try_for_each_concurrent(LOOKUP_CONCURRENCY, complete_spec).await
 }
 
 #[derive(Serialize)]

@@ -4,6 +4,7 @@
 //! so the next target's task continues, and nothing waits for a task.
 
 mod backups;
+mod restores;
 mod snapshots;
 mod source;
 
@@ -14,18 +15,20 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 use voldrain_storage::{SnapshotData, SnapshotRead, SnapshotReadError};
 use voldrain_types::{
-    Protection, ProtectionStatus, RepositoryConfig, Snapshot, SnapshotChange, SnapshotKind, SnapshotList,
-    SnapshotOutcome, VolumeId, VolumeRecord,
+    FillError, Protection, ProtectionStatus, RepositoryConfig, Snapshot, SnapshotChange, SnapshotKind,
+    SnapshotList, SnapshotOutcome, VolumeId, VolumeRecord,
 };
 
+pub use self::restores::RestoreRead;
 use self::source::RateLimiter;
 use crate::{BackupError, Repository};
 
 const MAX_CONCURRENT_BACKUPS: usize = 2;
+const MAX_CONCURRENT_RESTORES: usize = 2;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 /// A longer sleep could miss a step of the clock.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
@@ -69,6 +72,7 @@ struct Shared {
     config: ServiceConfig,
     node: Arc<dyn NodeAccess>,
     backup_permits: Semaphore,
+    restore_permits: Semaphore,
     lookup_permits: Semaphore,
     rate_limiter: RateLimiter,
 }
@@ -91,6 +95,7 @@ impl VolumeView {
 
     fn needs_task(&self) -> bool {
         self.snapshots.is_some()
+            && self.record.fill.is_none()
             && (self.record.protection.is_some()
                 || self.iter_snapshots().any(|snapshot| snapshot.kind == SnapshotKind::Temporary))
     }
@@ -118,9 +123,12 @@ impl VolumeTask {
     }
 }
 
+type RestoreSender = mpsc::UnboundedSender<(Arc<VolumeRecord>, RestoreRead)>;
+
 struct Volume {
     view: watch::Sender<VolumeView>,
     task: Option<(Arc<VolumeTask>, AbortOnDropHandle<()>)>,
+    restore: Option<(RestoreSender, AbortOnDropHandle<()>)>,
 }
 
 pub struct ProtectionService {
@@ -139,6 +147,7 @@ impl ProtectionService {
         let shared = Shared {
             rate_limiter: RateLimiter::new(config.max_bytes_per_second),
             backup_permits: Semaphore::new(MAX_CONCURRENT_BACKUPS),
+            restore_permits: Semaphore::new(MAX_CONCURRENT_RESTORES),
             lookup_permits: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
             config,
             node,
@@ -149,9 +158,13 @@ impl ProtectionService {
     /// Takes a record whose target is on this node. It repeats the volume's status, which a controller may have ignored.
     pub fn handle_record(&mut self, record: &Arc<VolumeRecord>) {
         let create_view = || watch::Sender::new(VolumeView { record: record.clone(), snapshots: None });
-        let volume =
-            self.volumes.entry(record.id).or_insert_with(|| Volume { view: create_view(), task: None });
+        let volume = self.volumes.entry(record.id).or_insert_with(|| Volume {
+            view: create_view(),
+            task: None,
+            restore: None,
+        });
         volume.view.send_modify(|view| view.record = record.clone());
+        volume.restore.take_if(|_| record.fill.is_none());
         if let Some((task, _)) = &volume.task {
             self.shared.node.report_status(task.status.lock().expect("no holder panics").clone());
         }
@@ -163,6 +176,22 @@ impl ProtectionService {
             volume.view.send_if_modified(|view| view.snapshots.replace(list.clone()).as_ref() != Some(list));
             self.start_task(id);
         }
+    }
+
+    /// A volume's target has one such read at a time.
+    pub fn read_backup(&mut self, id: VolumeId, read: RestoreRead) {
+        let Some(volume) = self.volumes.get_mut(&id) else {
+            return (read.send_reply)(Err(FillError {
+                message: "the target has moved".into(),
+                is_final: false,
+            }));
+        };
+        let (sender, _) = volume.restore.get_or_insert_with(|| {
+            let (sender, reads) = mpsc::unbounded_channel();
+            let task = (self.get_runtime)().spawn(restores::serve_restore(self.shared.clone(), reads));
+            (sender, AbortOnDropHandle::new(task))
+        });
+        _ = sender.send((volume.view.borrow().record.clone(), read));
     }
 
     /// Call it once the volume's target is not on this node.

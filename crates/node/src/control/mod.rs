@@ -310,6 +310,7 @@ async fn handle_shard_events(
                 node.protection.handle_shard_report(&mut report);
                 node.update_core(|core, _| core.handle_shard_report(*report))
             }
+            ShardEvent::ReadBackup(volume, read) => node.protection.read_backup(volume, read),
             ShardEvent::Exited => break,
         }
     }

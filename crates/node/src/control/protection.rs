@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use rustc_hash::FxHashSet;
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
-use voldrain_backup::{NodeAccess, ProtectionService, ServiceConfig};
+use voldrain_backup::{NodeAccess, ProtectionService, RestoreRead, ServiceConfig};
 use voldrain_node_core::{ShardCommand, ShardReport};
 use voldrain_storage::{SnapshotData, SnapshotRead, SnapshotReadError};
 use voldrain_types::control::{NodeMessage, Update};
@@ -113,6 +113,10 @@ impl ProtectionDriver {
                 record.members.iter().all(|member| !deleted.contains(&member.replica))
             });
         }
+    }
+
+    pub fn read_backup(&self, volume: VolumeId, read: RestoreRead) {
+        self.service.borrow_mut().read_backup(volume, read);
     }
 
     /// Takes the answers to the service's own requests out of `report`.

@@ -5,7 +5,7 @@ use voldrain_node_core::{RoutedMessage, ShardCore, ShardDriver};
 use voldrain_nvme::server::{self as nvme, ConnectionKey, ServerConfig};
 use voldrain_replication::{ConnectionId, FinishedRequest, LinkKey, Output, Reply, Request, WireMessage};
 use voldrain_storage::{SnapshotData, SnapshotReadError, StoreSet};
-use voldrain_types::{HostRequest, HostResponse, NodeId, Timestamp};
+use voldrain_types::{HostRequest, HostResponse, NodeId, Timestamp, VolumeId};
 
 use super::connections::ConnectionRole;
 use super::event_loop::Shard;
@@ -98,6 +98,17 @@ impl ShardDriver for Shard {
 
     fn handle_snapshot_read(&mut self, tag: u64, result: Result<SnapshotData, SnapshotReadError>) {
         _ = self.snapshot_replies.remove(tag as usize).send(result);
+    }
+
+    fn read_fill_source(&mut self, tag: u64, volume: VolumeId, source: String, blocks: std::ops::Range<u64>) {
+        let shards = self.shards.clone();
+        let send_reply = Box::new(move |result| {
+            shards.get_volume_shard(volume).send(ShardMessage::FillData(Box::new((tag, volume, result))))
+        });
+        self.send_event(ShardEvent::ReadBackup(
+            volume,
+            voldrain_backup::RestoreRead { source, blocks, send_reply },
+        ));
     }
 
     fn observe_replicator_output(&mut self, output: &mut Output) {

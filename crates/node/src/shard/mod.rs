@@ -73,6 +73,8 @@ pub(crate) enum ShardMessage {
     AddDisk(DiskId, Box<OpenStore>),
     RemoveDisk(DiskId),
     ReadSnapshot(Box<(VolumeId, SnapshotRead, SnapshotReply)>),
+    /// Answers `ShardEvent::ReadBackup`.
+    FillData(Box<(u64, VolumeId, Result<SnapshotData, voldrain_types::FillError>)>),
     Stop,
     FromShard(RoutedMessage),
     /// The descriptor in `slot` has had an event on a thread that did not run the shard.
@@ -87,11 +89,12 @@ pub(crate) struct ConnectRequest {
     pub attempt_number: u64,
 }
 
-/// From a shard to the control thread. Their number follows controller updates and link failures, not I/O.
+/// From a shard to the control thread. Their number follows controller updates, link failures and restores, not hosts' I/O.
 pub(crate) enum ShardEvent {
     Connect(ConnectRequest),
     CloseHostConnection(std::net::TcpStream),
     Report(Box<ShardReport>),
+    ReadBackup(VolumeId, voldrain_backup::RestoreRead),
     Exited,
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use voldrain_api::{self as api, ApiError, ErrorKind, VolumeSource, VolumeSpec, split_snapshot_reference};
-use voldrain_types::{Fill, FillSource, VolumeId};
+use voldrain_types::{Fill, FillSource, RestoreSource, VolumeId};
 
 use super::apply::apply_volumes;
 use super::guards::check_volume_confirmed;
@@ -28,7 +28,7 @@ pub fn apply_with_sources(
 ) -> Result<Accepted, ApiError> {
     let (mut fills, mut live_snapshots) = (Vec::new(), BTreeMap::new());
     for (index, spec) in request.volumes.iter_mut().enumerate() {
-        let source = resolve_source(cluster, snapshots, spec, &mut live_snapshots)
+        let source = resolve_source(cluster, snapshots, actor, spec, &mut live_snapshots)
             .map_err(|error| ApiError::new(error.kind, format!("volume {}: {error}", spec.name)))?;
         fills.extend(source.map(|source| (index, source)));
     }
@@ -53,6 +53,7 @@ pub fn apply_with_sources(
 fn resolve_source(
     cluster: &mut ClusterState,
     snapshots: &SnapshotCommands,
+    actor: &str,
     spec: &mut VolumeSpec,
     live_snapshots: &mut BTreeMap<VolumeId, uuid::Uuid>,
 ) -> Result<Option<FillSource>, ApiError> {
@@ -77,6 +78,16 @@ fn resolve_source(
             (parent, Some(name))
         }
         VolumeSource::Volume(parent) => (parent.as_str(), None),
+        VolumeSource::Backup(_) if spec.size.0 == 0 => {
+            return reject_argument(
+                "pass a size, or add the backup's repository to the client configuration".into(),
+            );
+        }
+        VolumeSource::Backup(id) => {
+            let required_owner = actor.starts_with(api::SCOPED_IDENTITY_PREFIX).then(|| actor.to_owned());
+            let source = RestoreSource { backup: id.parse().or_else(reject_argument)?, required_owner };
+            return Ok(Some(FillSource::External(source.to_string())));
+        }
     };
     check_volume_confirmed(cluster, parent)?;
     let id = find_snapshot_volume(cluster, parent)?;

@@ -39,7 +39,8 @@ pub fn check_ownership(cluster: &ClusterState, actor: &str, command: &Command) -
                     api::split_snapshot_reference(reference).ok().map(|(volume, _)| volume)
                 }
                 Some(VolumeSource::Volume(volume)) => Some(volume.as_str()),
-                None => None,
+                // The node checks the owner of a backup.
+                Some(VolumeSource::Backup(_)) | None => None,
             };
             parent
                 .into_iter()

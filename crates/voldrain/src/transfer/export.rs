@@ -8,14 +8,19 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, oneshot};
-use voldrain_api::{Allocation, AllocationRequest, ByteRange, Client, TransferKind};
+use voldrain_api::{
+    Allocation, AllocationRequest, ByteRange, Client, ErrorKind, SnapshotQuery, TransferKind, Volume,
+    VolumeSource, VolumeSpec, split_snapshot_reference,
+};
 use voldrain_backup::{BackupReader, ExtentContent, Repository};
 use voldrain_types::{BLOCK_SIZE, BackupId};
 
 use super::export_file::{ExportFile, Source};
 use super::segments::{Segment, split_chunk};
-use super::session::{Session, Summary};
+use super::session::{SERVING_WAIT, Session, Summary};
 use super::{CHUNK_BYTES, MAX_CONCURRENT_CHUNKS};
+use crate::fill::wait_for_fills;
+use crate::output::print_message;
 use crate::progress::Progress;
 
 /// The reads need no controller, so they wait no longer for one.
@@ -28,11 +33,62 @@ fn open_destination(path: &Path, size_bytes: u64) -> Result<Option<ExportFile>> 
     (path.as_os_str() != "-").then(|| ExportFile::open(path, size_bytes)).transpose()
 }
 
-pub async fn export_volume(client: &Client, name: &str, path: &Path) -> Result<Summary> {
-    let volume = client.get_volume(name).await?;
+/// `reference` is the name of a volume, or else `VOLUME@SNAPSHOT`.
+pub async fn export_source(client: &Client, reference: &str, path: &Path) -> Result<Summary> {
+    match (client.get_volume(reference).await, split_snapshot_reference(reference)) {
+        (Err(error), Ok((volume, snapshot))) if error.get_kind() == Some(ErrorKind::NotFound) => {
+            let summary = export_snapshot(client, volume, snapshot, path).await?;
+            Ok(Summary { volume: reference.to_owned(), ..summary })
+        }
+        (volume, _) => {
+            let volume = volume?;
+            export_volume(client, &volume, open_destination(path, volume.size_bytes)?, path).await
+        }
+    }
+}
+
+/// Hosts cannot read a snapshot, so it is cloned. An interrupted export leaves the clone, from which it resumes.
+async fn export_snapshot(client: &Client, volume: &str, name: &str, path: &Path) -> Result<Summary> {
+    let (started_at, query) =
+        (Instant::now(), SnapshotQuery { volume: Some(volume.to_owned()), ..Default::default() });
+    let snapshot = client.list_snapshots(&query).await?.into_iter().find(|snapshot| snapshot.name == name);
+    let snapshot = snapshot.with_context(|| format!("volume {volume} has no snapshot {name:?}"))?;
+    let file = open_destination(path, snapshot.size_bytes)?;
+    let spec = VolumeSpec {
+        name: format!("export-{}", snapshot.uuid),
+        source: Some(VolumeSource::Snapshot(format!("{}@{}", snapshot.volume_uuid, snapshot.uuid))),
+        replicas: Some(client.get_volume(volume).await?.replica_count),
+        ..VolumeSpec::default()
+    };
+    let clone =
+        client.create_volume(&spec).await.context("cannot create a temporary clone of the snapshot")?;
+    let result = tokio::select! {
+        result = wait_for_fills(client, &SERVING_WAIT, [spec.name.clone()]) => result,
+        _ = tokio::signal::ctrl_c() => Err(crate::Incomplete("interrupted".into()).into()),
+    };
+    let result = match result {
+        Ok(()) => export_volume(client, &clone, file, path).await,
+        Err(error) => Err(error),
+    };
+    // It is refused while the clone is attached to an export that can resume.
+    let deletion = client.delete_volume(&spec.name, &Default::default()).await;
+    if deletion.is_err() {
+        print_message(format!(
+            "the temporary clone remains; `voldrain delete volume {} --force` deletes it",
+            spec.name
+        ));
+    }
+    Ok(Summary { duration_ms: started_at.elapsed().as_millis() as u64, ..result? })
+}
+
+async fn export_volume(
+    client: &Client,
+    volume: &Volume,
+    mut file: Option<ExportFile>,
+    path: &Path,
+) -> Result<Summary> {
     let size_bytes = volume.size_bytes;
-    let mut file = open_destination(path, size_bytes)?;
-    let session = Session::start(client, &volume, TransferKind::Export, size_bytes).await?;
+    let session = Session::start(client, volume, TransferKind::Export, size_bytes).await?;
     let can_resume = file.as_ref().is_some_and(ExportFile::can_resume);
     let copy = async {
         let identity = format!("{}/{}", session.attachment.subsystem_nqn, session.attachment.nsid);

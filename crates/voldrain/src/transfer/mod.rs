@@ -33,13 +33,13 @@ pub enum TransferCommand {
         #[arg(long)]
         raw: bool,
     },
-    /// Copy a detached volume to a sparse raw image or a block device. Repeat it to resume
+    /// Copy a detached volume, a snapshot or a backup to a sparse raw image or a block device. Repeat it to resume
     #[command(
         after_help = "Examples:\n  voldrain export db-1 db-1.img\n  voldrain export db-1 - | zstd > db-1.img.zst",
         allow_missing_positional = true
     )]
     Export {
-        #[arg(required_unless_present = "from_backup")]
+        #[arg(value_name = "VOLUME[@SNAPSHOT]", required_unless_present = "from_backup")]
         volume: Option<String>,
         /// Copy this backup instead, straight from its repository
         #[arg(long, value_name = "ID", conflicts_with = "volume")]
@@ -63,7 +63,7 @@ impl TransferCommand {
                             .await?
                     }
                     None => {
-                        export::export_volume(&context.create_client()?, &volume.unwrap_or_default(), &file)
+                        export::export_source(&context.create_client()?, &volume.unwrap_or_default(), &file)
                             .await?
                     }
                 };

@@ -17,7 +17,7 @@ use crate::output::{format_size, print_message};
 use crate::progress::Progress;
 use crate::tables::define_table;
 
-const SERVING_WAIT: WaitOptions = WaitOptions { no_wait: false, timeout: Duration::from_secs(120) };
+pub const SERVING_WAIT: WaitOptions = WaitOptions { no_wait: false, timeout: Duration::from_secs(120) };
 
 #[derive(Serialize)]
 pub struct Summary {

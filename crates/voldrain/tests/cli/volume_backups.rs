@@ -5,16 +5,21 @@ use std::os::unix::fs::FileExt;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
+use crate::harness::{HOST_NQN, Workspace, select_field, wait_for_outcome, wait_until};
 use crate::transfer::generate_bytes;
 
 const MIB: usize = 1 << 20;
 
-/// `options` are those of `cluster up`. The volume `v` has 64 MiB, and its target is on node-0.
-async fn start_cluster(options: &str) -> Workspace {
-    let workspace = Workspace::new().await;
+/// `options` are those of `cluster up`.
+async fn start_nodes(workspace: &Workspace, options: &str) {
     let url = format!("file://{}", workspace.get_path("my backups").display());
     workspace.run_ok(&format!("cluster up --dir cluster --nodes 3 --repository 'r={url}' {options}")).await;
+}
+
+/// The volume `v` has 64 MiB, and its target is on node-0.
+async fn start_cluster(options: &str) -> Workspace {
+    let workspace = Workspace::new().await;
+    start_nodes(&workspace, options).await;
     workspace.run_ok("create volume v --size 64MiB --target-node node-0").await;
     workspace
 }
@@ -191,4 +196,97 @@ async fn scheduled_backup_has_the_volume_of_a_manifest() {
     wait_until("a backup exists", async || get_protection(&workspace).await["last_backup"].is_object()).await;
     let backup = workspace.get_json("get backups --repository r --volume v").await[0].take();
     assert!(backup["scheduled"] == true && export_backup(&workspace, &backup).await == contents);
+}
+
+#[tokio::test]
+async fn manifest_restores_several_backups_into_a_new_cluster() {
+    let workspace = start_cluster("").await;
+    let (mut volumes, mut contents) = (Vec::new(), Vec::new());
+    for (index, length) in [40 * MIB, 4096, 3 * MIB, 0, 64 * MIB].into_iter().enumerate() {
+        if length > 0 {
+            import_random_bytes(&workspace, length, index as u64).await;
+        }
+        contents.push(export_source(&workspace, "v").await);
+        let id = workspace.get_json("backup volume v --repository r").await["id"].take();
+        volumes.push(json!({"name": format!("v{index}"), "target_node": "node-0", "source": {"backup": id}}));
+    }
+    workspace.run_ok("cluster down --dir cluster --remove").await;
+    start_nodes(&workspace, "").await;
+    volumes[1]["size"] = json!("65MiB");
+    contents[1].resize(65 * MIB, 0);
+    workspace.write_file("volumes.json", json!({ "volumes": volumes }).to_string());
+    assert_eq!(workspace.get_json("apply -f volumes.json").await["created_count"], 5);
+    assert_eq!(workspace.get_json("apply -f volumes.json").await["unchanged_count"], 5);
+    for (index, expected) in contents.iter().enumerate() {
+        assert!(export_source(&workspace, &format!("v{index}")).await == *expected, "volume {index}");
+    }
+    workspace.run_ok("verify --all").await;
+}
+
+#[tokio::test]
+async fn restore_names_a_damaged_pack_serves_no_host_and_continues_on_another_node_after_its_repair() {
+    let workspace = start_cluster("").await;
+    let contents = import_random_bytes(&workspace, 64 * MIB, 1).await;
+    let backup = workspace.get_json("backup volume v --repository r").await;
+    let (id, uuid) = (get_id(&backup), workspace.get_json("get volumes v").await[0]["uuid"].take());
+    let packs = workspace.get_path(&format!("my backups/volumes/{}/packs", uuid.as_str().unwrap()));
+    let path = packs.read_dir().unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
+    let intact = fs::read(&path).unwrap();
+    fs::write(&path, &intact[..MIB]).unwrap();
+    let command = format!("create volume restored --from-backup {id} --target-node node-0");
+    workspace.run(&command).await.expect_error(path.file_name().unwrap().to_str().unwrap());
+    workspace.run(&format!("export --from-backup {id} x")).await.expect_error("damaged or foreign");
+    assert!(!workspace.get_path("x").exists());
+    workspace.run(&format!("attach restored --host {HOST_NQN} --timeout 100ms")).await.expect_exit_code(3);
+    workspace.run_ok("cluster kill --dir cluster node-0").await;
+    fs::write(&path, intact).unwrap();
+    workspace.run_ok(&format!("detach restored --host {HOST_NQN}")).await;
+    assert!(export_source(&workspace, "restored").await == contents);
+}
+
+#[tokio::test]
+async fn restore_refuses_another_owner_a_smaller_volume_and_another_block_size() {
+    let workspace = start_cluster("--tls").await;
+    let backup = workspace.get_json("backup volume v --repository r").await;
+    let create = format!("create volume w --from-backup {}", get_id(&backup));
+    workspace.run(&format!("{create}0")).await.expect_error("does not exist");
+    workspace.run(&format!("{create} --size 1MiB")).await.expect_error("is below");
+    assert_eq!(workspace.get_json("get volumes").await.as_array().unwrap().len(), 1);
+
+    // Without the repository in the client's configuration, the node makes these checks.
+    workspace.run_ok("certificate issue --dir cluster/tls volumes/tenant").await;
+    let config = workspace.read_file("cluster/config.toml");
+    let config = &config[..config.find("[repositories").unwrap()];
+    workspace.write_file("admin.toml", config);
+    let operator = config.lines().find_map(|line| line.split("/tls/").nth(1)?.rsplit_once('/')).unwrap().0;
+    workspace.write_file(
+        "tenant.toml",
+        config.replace(operator, &operator.replace("admin", "volumes").replace("local", "tenant")),
+    );
+    workspace.run(&format!("{create} --config admin.toml")).await.expect_error("pass a size");
+    for (options, cause) in [
+        ("--config admin.toml --size 1MiB", "and the volume only 1048576"),
+        ("--config admin.toml --size 64MiB --logical-block-size 512", "logical_block_size 4096"),
+        ("--config tenant.toml --size 64MiB", "volumes/tenant may not use backup"),
+    ] {
+        workspace.run(&format!("{create} {options}")).await.expect_error(cause);
+        workspace.run_ok("delete volume w --force").await;
+    }
+    workspace
+        .run("backup volume v --repository r --config tenant.toml")
+        .await
+        .expect_error("may not use volume v");
+}
+
+#[tokio::test]
+async fn snapshot_of_an_attached_volume_is_exported_and_leaves_no_clone() {
+    let workspace = start_cluster("").await;
+    let contents = import_random_bytes(&workspace, 3 * MIB, 1).await;
+    workspace.run_ok("create snapshot s --volume v").await;
+    import_random_bytes(&workspace, 4 * MIB, 2).await;
+    workspace.run_ok(&format!("attach v --host {HOST_NQN}")).await;
+    assert!(export_source(&workspace, "v@s").await == contents);
+    workspace.run("export v@absent x").await.expect_error("has no snapshot");
+    workspace.run("export v@s absent/x").await.expect_error("cannot create");
+    assert_eq!(select_field(&workspace.get_json("get volumes").await, "name"), json!(["v"]));
 }

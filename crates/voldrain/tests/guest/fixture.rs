@@ -45,15 +45,26 @@ pub fn get_standby_node(volume: &Volume) -> &str {
     volume.replicas.iter().map(|replica| &replica.node).find(|node| **node != volume.target_node).unwrap()
 }
 
+fn start_cluster(path: &std::path::Path, spec: &ClusterSpec) -> ClusterGuard {
+    tokio::runtime::Runtime::new().unwrap().block_on(LocalCluster::up(path, spec)).unwrap().into_guard()
+}
+
 impl Fixture {
     pub fn start(kernel: Kernel, node_count: usize, volumes: &[Value]) -> Self {
         let guest = Guest::boot(kernel, None);
         let directory = TempDir::new().unwrap();
-        let (path, spec) = (directory.path().join("cluster"), ClusterSpec::new(BINARY, node_count));
-        let cluster = tokio::runtime::Runtime::new().unwrap().block_on(LocalCluster::up(&path, &spec));
-        let fixture = Self { guest, cluster: cluster.unwrap().into_guard(), directory };
+        let mut spec = ClusterSpec::new(BINARY, node_count);
+        let repository = format!("repositories.local.url=file://{}", directory.path().display());
+        spec.node_settings = voldrain_cluster::parse_setting(&repository).unwrap();
+        let fixture =
+            Self { guest, cluster: start_cluster(&directory.path().join("cluster"), &spec), directory };
         fixture.apply_volumes(volumes);
         fixture
+    }
+
+    /// Kills the cluster, and starts an empty one with the same repository.
+    pub fn replace_cluster(&mut self) {
+        self.cluster = start_cluster(&self.directory.path().join("new-cluster"), self.cluster.get_spec());
     }
 
     /// Runs a shell command outside the guest, where `voldrain` addresses the cluster in `$DIR`.

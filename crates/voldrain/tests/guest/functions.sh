@@ -140,25 +140,43 @@ run_transactions() {
     awk '/actually processed/ { print $NF }' /tmp/pgbench.out >>/tmp/committed
 }
 
-# Crashes the server and drops the page cache, so that the checks read what the volume holds.
-check_database() {
-    local expected_count actual
-    run_as_postgres pg_ctl stop -s -D /mnt/data -m immediate
-    umount /mnt
+# Starts the database on device $1, whose consistent transactions must number from $2 to $3.
+check_transactions() {
+    local actual
     blockdev --flushbufs "$1"
     e2fsck -fn "$1"
     mount "$1" /mnt
     start_postgres
-    expected_count=$(awk '{ sum += $1 } END { print sum }' /tmp/committed)
     actual=$(run_as_postgres psql -At -c "select count(*),
         sum(delta) = (select sum(abalance) from pgbench_accounts)
         and sum(delta) = (select sum(bbalance) from pgbench_branches) from pgbench_history")
-    echo "committed transactions: $expected_count, found and balanced: $actual"
-    [ "$expected_count" -gt 0 ]
-    [ "$actual" = "$expected_count|t" ]
+    echo "committed transactions: $2 to $3, found and balanced: $actual"
+    [ "$2" -gt 0 ]
+    [ "${actual#*|}" = t ]
+    [ "${actual%|*}" -ge "$2" ]
+    [ "${actual%|*}" -le "$3" ]
     run_as_postgres pg_ctl stop -s -D /mnt/data -t 600
     run_as_postgres pg_checksums --check -D /mnt/data
     umount /mnt
+}
+
+count_committed() {
+    awk '{ sum += $1 } END { print sum }' /tmp/committed
+}
+
+# Crashes the server and drops the page cache, so that the checks read what the volume holds.
+check_database() {
+    run_as_postgres pg_ctl stop -s -D /mnt/data -m immediate
+    umount /mnt
+    check_transactions "$1" "$(count_committed)" "$(count_committed)"
+}
+
+# Checks the copy on device $1, which was made after $2 transactions and before the last one.
+check_database_copy() {
+    # This replays the file system's journal.
+    mount "$1" /mnt
+    umount /mnt
+    check_transactions "$1" "$2" $(($(count_committed) - 1))
 }
 
 # Writes 4 KiB of character $2 to the start of device $1.

@@ -1,6 +1,7 @@
 //! Unmodified Debian kernels as hosts. See "Linux guests" in docs/testing.md.
 
 mod authentication;
+mod backups;
 mod clones;
 mod features;
 mod fixture;

@@ -35,6 +35,7 @@ define_schema! {
     oneof VolumeSource for voldrain_api::VolumeSource {
         1 => Snapshot(String),
         2 => Volume(String),
+        300 => Backup(String),
     }
 
     message ReplicaMove for crate::ReplicaMove {
