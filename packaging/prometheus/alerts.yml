@@ -32,6 +32,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "etcd uses {{ $value | humanizePercentage }} of its quota, at which no volume can fail over. Run `voldrain status`."
+      - alert: VoldrainScheduleOverdue
+        expr: max(voldrain_volumes_overdue) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes have missed their scheduled snapshot or backup twice. Run `voldrain status`."
       - alert: VoldrainCertificateExpiring
         expr: min by (kind) (voldrain_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

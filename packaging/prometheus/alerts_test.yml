@@ -27,6 +27,18 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: etcd uses 75% of its quota, at which no volume can fail over. Run `voldrain status`.
+  - name: an overdue schedule alerts only once it persists
+    interval: 1m
+    input_series:
+      - {series: voldrain_volumes_overdue, values: 2x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: VoldrainScheduleOverdue}
+      - eval_time: 16m
+        alertname: VoldrainScheduleOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 2 volumes have missed their scheduled snapshot or backup twice. Run `voldrain status`.
   - name: a blocker alerts only once it persists
     interval: 1m
     input_series:

@@ -100,7 +100,28 @@ export interface Volume {
   attachments: { host_nqn: string }[];
   load_iops: number;
   max_iops?: number;
+  protection?: Protection;
   message?: string;
+}
+
+export interface Protection {
+  schedules: {
+    snapshot_interval?: string;
+    snapshot_count?: number;
+    backup_interval?: string;
+    backup_count?: number;
+    repository?: string;
+  };
+  last_backup?: { id: string; created_at_ms: number };
+  finished_bytes?: number;
+  overdue: boolean;
+  message?: string;
+}
+
+export interface Snapshot {
+  name: string;
+  created_at_ms: number;
+  used_bytes: number;
 }
 
 export interface RequestActivity {

@@ -1,18 +1,19 @@
 // The page of one volume.
 
-/** @import { ClusterEvent, Drain, LongWait, Page, Rollout, Volume, VolumeActivity } from "./api.js" */
+/** @import { ClusterEvent, Drain, LongWait, Page, Rollout, Snapshot, Volume, VolumeActivity } from "./api.js" */
 import { createBlockerTable, listBlockers } from "./drains.js";
 import {
   createBadge,
   createElement,
   createFields,
   createLink,
+  createNote,
   createSection,
   createTable,
   createTime,
 } from "./elements.js";
 import { createEventTable, describeEvent } from "./events.js";
-import { formatCount, formatDuration, formatSize, listReplicaStates } from "./format.js";
+import { formatCount, formatDuration, formatError, formatSize, listReplicaStates } from "./format.js";
 import { createMoveList, describeLongestWait, describeReducedRedundancy } from "./report.js";
 import { fetchJson, fetchReport } from "./requests.js";
 import { createHealthBadges, createTarget, describeLatency } from "./volumes.js";
@@ -47,6 +48,44 @@ function createReplicaTable(volume, activity) {
     return [createLink("nodes", node), createBadge(state), formatDuration(latency?.write_latency_us ?? null)];
   });
   return createTable(["Node", "Role", "Write latency"], rows, "");
+}
+
+/** @param {Volume} volume */
+async function createSnapshotTable(volume) {
+  try {
+    /** @type {Page<Snapshot>} */
+    const { items } = await fetchJson("snapshots", { volume: volume.name });
+    const rows = items.map((item) => [
+      item.name,
+      createTime(item.created_at_ms),
+      formatSize(item.used_bytes),
+    ]);
+    return createTable(["Snapshot", "Created", "Used"], rows.toReversed(), "No snapshots.");
+  } catch (error) {
+    // The volume's target may not have reported to this leader.
+    return createNote(formatError(error));
+  }
+}
+
+/** @param {Volume} volume */
+async function createProtectionSection(volume) {
+  const { schedules = {}, last_backup: backup, finished_bytes, overdue, message } = volume.protection ?? {};
+  const { snapshot_interval, snapshot_count, backup_interval, backup_count, repository } = schedules;
+  const fields = createFields("fields", [
+    [
+      "Last backup",
+      backup ? createElement("span", "", createTime(backup.created_at_ms), `: ${backup.id}`) : "none",
+    ],
+    ["Running backup", finished_bytes === undefined ? null : `at ${formatSize(finished_bytes)}`],
+    [
+      "Scheduled backups",
+      backup_interval && `every ${backup_interval}, keeping ${backup_count} in ${repository}`,
+    ],
+    ["Scheduled snapshots", snapshot_interval && `every ${snapshot_interval}, keeping ${snapshot_count}`],
+    ["Overdue", overdue ? "A schedule has had no result for two intervals." : null, true],
+    ["Failure", message, true],
+  ]);
+  return createSection("protection", "Snapshots and backups", fields, await createSnapshotTable(volume));
 }
 
 /** @param {LongWait[]} waits */
@@ -120,6 +159,7 @@ export async function createVolumePage(name) {
     createSection("volume", "Volume", fields),
     ...(blockers.length > 0 ? [createSection("blockers", "Blocks", createBlockerTable(blockers))] : []),
     createSection("replicas", "Replicas", createReplicaTable(volume, activity)),
+    await createProtectionSection(volume),
     ...rolloutSection,
     createSection("long-waits", "Waits of 100 ms or more", createWaitTable(waits)),
     createSection("events", "Events", createEventTable(events.items.filter(isOwnEvent).toReversed())),

@@ -101,3 +101,15 @@ test("a tab that was hidden is live only once it has new figures", async ({ work
     await expect(page.locator("#connection")).toHaveText(isHidden ? "disconnected" : "live");
   }
 });
+
+test("a volume's page shows its snapshots, its schedule and its last backup", async ({ workspace }) => {
+  await workspace.startCluster(`--nodes 3 --repository local=file://${workspace.directory}/backups`, 1);
+  const page = await workspace.openPage("#/volumes/volume-0");
+  await expect(page.locator("#protection")).toContainText(/Last backup\s*none.*No snapshots/);
+
+  await workspace.runCommand("create snapshot nightly --volume volume-0");
+  await workspace.runCommand("set volume volume-0 --backup-interval 365d --repository local");
+  await workspace.runCommand("backup volume volume-0 --repository local");
+  await expect(page.locator("#protection")).toContainText(/local:[-0-9a-f]{36}\/1.*keeping 30 in local/);
+  await expect(page.locator("#protection tbody tr")).toHaveText(/^nightly/);
+});

@@ -48,7 +48,6 @@ pub struct ExportFile {
     progress: Progress,
     written_bytes: u64,
     unverified_ranges: Vec<WrittenRange>,
-    unverified_bytes: u64,
 }
 
 impl ExportFile {
@@ -93,7 +92,6 @@ impl ExportFile {
             progress: Progress::default(),
             written_bytes: 0,
             unverified_ranges: Vec::new(),
-            unverified_bytes: 0,
         })
     }
 
@@ -125,7 +123,6 @@ impl ExportFile {
                 self.file.write_all_at(data, *offset_bytes)?;
                 let (length_bytes, hash) = (data.len(), XxHash3_64::oneshot(data));
                 self.unverified_ranges.push(WrittenRange { offset_bytes: *offset_bytes, length_bytes, hash });
-                self.unverified_bytes += length_bytes as u64;
             }
             &Segment::Zeros { offset_bytes, length_bytes } if self.path.is_none() => {
                 let flags = FallocateFlags::ZERO_RANGE | FallocateFlags::KEEP_SIZE;
@@ -134,7 +131,7 @@ impl ExportFile {
             Segment::Zeros { .. } => {}
         }
         self.written_bytes += segment.get_length();
-        if self.unverified_bytes >= CHECKPOINT_INTERVAL_BYTES {
+        if self.written_bytes >= self.progress.durable_bytes + CHECKPOINT_INTERVAL_BYTES {
             self.write_checkpoint()?;
         }
         Ok(())
@@ -152,7 +149,7 @@ impl ExportFile {
                 "it returns other data at offset {offset_bytes} than was written"
             );
         }
-        (self.progress.durable_bytes, self.unverified_bytes) = (self.written_bytes, 0);
+        self.progress.durable_bytes = self.written_bytes;
         if let Some(path) = &self.path {
             let contents = serde_json::to_vec(&self.progress)?;
             write_file_atomically(&path.with_added_extension("progress"), &contents, FILE_MODE)?;

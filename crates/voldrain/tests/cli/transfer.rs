@@ -90,11 +90,15 @@ async fn killed_import_keeps_other_hosts_out_and_resumes() {
 #[tokio::test]
 async fn killed_export_resumes_only_if_the_volume_was_not_detached_meanwhile() {
     let workspace = start_cluster("", "768MiB").await;
+    // The export is killed while it reads this data, which follows a checkpoint.
+    let (tail, tail_offset) = (generate_bytes(64 * MIB, 5), 512 * MIB as u64);
+    File::create(workspace.get_path("image")).unwrap().write_all_at(&tail, tail_offset).unwrap();
+    workspace.run_ok("import v image").await;
     for (seed, is_detached) in [(3, false), (4, true)] {
         let mut image = generate_bytes(MIB, seed);
         workspace.write_file("image", &image);
         workspace.run_ok("import v image").await;
-        workspace.run_ok("set volume v --max-bandwidth 100MiB").await;
+        workspace.run_ok("set volume v --max-bandwidth 2MiB").await;
         let mut child = workspace.spawn("export v exported");
         wait_until("the export has a checkpoint", async || {
             let text = fs::read_to_string(workspace.get_path("exported.progress"));
@@ -112,10 +116,13 @@ async fn killed_export_resumes_only_if_the_volume_was_not_detached_meanwhile() {
             workspace.run_ok("import v image").await;
         }
         let summary = workspace.get_json("export v exported").await;
-        assert_eq!(summary["copied_bytes"], if is_detached { MIB - 4096 } else { 0 });
+        assert_eq!(summary["copied_bytes"], tail.len() + if is_detached { MIB - 4096 } else { 0 });
         let (file, mut start) = (File::open(workspace.get_path("exported")).unwrap(), vec![0; MIB]);
         file.read_exact_at(&mut start, 0).unwrap();
         assert!(start == image && file.metadata().unwrap().len() == 768 * MIB as u64);
+        let mut end = vec![0; tail.len()];
+        file.read_exact_at(&mut end, tail_offset).unwrap();
+        assert!(end == tail);
     }
 }
 
@@ -184,8 +191,8 @@ async fn import_starts_at_the_file_offset_of_stdin() {
 
 #[tokio::test]
 async fn export_reads_only_what_is_allocated_before_and_after_a_restart() {
-    // Reading all of it would take a day.
-    let workspace = start_cluster("", "64GiB --max-bandwidth 1MiB").await;
+    // At this rate, reading the zeros would exceed the timeout.
+    let workspace = start_cluster("", "64GiB --max-bandwidth 100MiB").await;
     let image = File::create(workspace.get_path("image")).unwrap();
     let offsets =
         Vec::from_iter((0..70).map(|index| index * ((900 << 20) + 8192)).chain([(64 << 30) - 4096]));
@@ -198,7 +205,6 @@ async fn export_reads_only_what_is_allocated_before_and_after_a_restart() {
             exported.read_exact_at(&mut block, offset).unwrap();
             assert!(block[..] == generate_bytes(4096, offset), "offset {offset}");
         }
-        workspace.run_ok("set volume v --max-bandwidth 0").await;
         workspace.run_ok("cluster down --dir cluster").await;
         workspace.run_ok("cluster up --dir cluster --nodes 3").await;
         workspace.run_ok("wait").await;

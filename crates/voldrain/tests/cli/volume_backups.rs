@@ -237,10 +237,13 @@ async fn restore_names_a_damaged_pack_serves_no_host_and_continues_on_another_no
     workspace.run(&command).await.expect_error(path.file_name().unwrap().to_str().unwrap());
     workspace.run(&format!("export --from-backup {id} x")).await.expect_error("damaged or foreign");
     assert!(!workspace.get_path("x").exists());
-    workspace.run(&format!("attach restored --host {HOST_NQN} --timeout 100ms")).await.expect_exit_code(3);
+    assert!(workspace.run("export restored x").await.expect_exit_code(1).stderr.contains("has stopped"));
     workspace.run_ok("cluster kill --dir cluster node-0").await;
     fs::write(&path, intact).unwrap();
-    workspace.run_ok(&format!("detach restored --host {HOST_NQN}")).await;
+    wait_until("the restore has ended", async || {
+        workspace.get_json("get volumes restored").await[0]["fill"].is_null()
+    })
+    .await;
     assert!(export_source(&workspace, "restored").await == contents);
 }
 
