@@ -25,6 +25,7 @@ mod rollout;
 mod rollout_gate;
 mod rollout_report;
 mod s3_backups;
+mod s3_server;
 mod snapshot_copies;
 mod snapshots;
 mod tls;
