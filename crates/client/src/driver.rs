@@ -108,7 +108,7 @@ impl Driver {
 
     fn transmit(&mut self, now: Timestamp, connection: ConnectionId) {
         if let Some(socket) = self.sockets.get_mut(&connection)
-            && let Err(error) = socket.transmit(&mut self.machine)
+            && let Err(error) = socket.transmit((self.origin, now), &mut self.machine)
         {
             self.machine.handle_closed(now, connection, &error.to_string());
         }

@@ -28,6 +28,7 @@ mod driver;
 mod error;
 mod host;
 pub mod machine;
+mod pacing;
 mod requests;
 mod socket;
 mod status;

@@ -3,8 +3,14 @@
 //! A lost segment with nothing behind it waits for the retransmission timeout (RTO), which is at least
 //! 200 ms by default. With a lower minimum, the RTO still follows the measured round-trip time.
 
+mod info;
+mod pacing;
+
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+pub use info::{read_excess_round_trip, read_tcp_info};
+pub use pacing::{SendPacer, compute_send_interval};
 
 /// From `linux/tcp.h`.
 const TCP_THIN_LINEAR_TIMEOUTS: libc::c_int = 16;

@@ -231,6 +231,14 @@ impl HostMachine {
         self.find_queue(connection).is_some_and(|queue| queue.transmitter.prepare_output())
     }
 
+    /// Returns the bytes that `connection` has ready to send, and whether it awaits the response to an earlier command.
+    pub(crate) fn get_transmit_state(&mut self, connection: ConnectionId) -> (usize, bool) {
+        self.find_queue(connection).map_or((0, false), |queue| {
+            let awaits_response = queue.get_command_count() > queue.transmitter.unsent_command_count;
+            (queue.transmitter.get_output_bytes(), awaits_response)
+        })
+    }
+
     /// Points `slices` at the next bytes of `connection` and returns how many slices it filled.
     pub fn fill_transmit<'a>(&'a mut self, connection: ConnectionId, slices: &mut [IoSlice<'a>]) -> usize {
         self.find_queue(connection).map_or(0, |queue| queue.transmitter.fill_slices(slices))

@@ -27,6 +27,8 @@ pub(super) struct Transmitter {
     output: TransmitQueue,
     transfers: VecDeque<Transfer>,
     max_data_pdu_bytes: usize,
+    /// The commands since `output` was last empty.
+    pub unsent_command_count: usize,
     /// Whether the caller has been told of the unsent bytes.
     is_announced: bool,
 }
@@ -39,6 +41,7 @@ impl Transmitter {
             output: TransmitQueue::default(),
             transfers: VecDeque::new(),
             max_data_pdu_bytes: MAX_DATA_PDU_BYTES,
+            unsent_command_count: 0,
             is_announced: false,
         }
     }
@@ -53,6 +56,7 @@ impl Transmitter {
     }
 
     pub fn push_pdu(&mut self, shared: &mut Shared, pdu: Pdu) {
+        self.unsent_command_count += usize::from(matches!(pdu, Pdu::Command { .. }));
         self.output.push(pdu);
         self.announce_output(shared);
     }
@@ -93,6 +97,11 @@ impl Transmitter {
         self.is_announced
     }
 
+    pub fn get_output_bytes(&mut self) -> usize {
+        self.prepare_output();
+        self.output.remaining()
+    }
+
     pub fn fill_slices<'a>(&'a mut self, slices: &mut [IoSlice<'a>]) -> usize {
         self.prepare_output();
         self.output.chunks_vectored(slices)
@@ -101,6 +110,7 @@ impl Transmitter {
     pub fn advance(&mut self, sent_bytes: usize) {
         self.output.advance(sent_bytes);
         if self.output.is_empty() {
+            self.unsent_command_count = 0;
             self.output = TransmitQueue::default();
             self.output.configure(self.parameters);
         }

@@ -23,6 +23,7 @@ pub(super) struct Counters {
     read_bytes: u64,
     write_count: u64,
     written_bytes: u64,
+    pub held_send_count: u64,
 }
 
 impl Counters {
@@ -52,6 +53,7 @@ impl Counters {
         metrics.host_read_bytes.inc_by(take(&mut self.read_bytes));
         metrics.host_writes.inc_by(take(&mut self.write_count));
         metrics.host_written_bytes.inc_by(take(&mut self.written_bytes));
+        metrics.held_sends.inc_by(take(&mut self.held_send_count));
     }
 
     pub fn publish_replicator_statistics(&mut self, metrics: &Metrics, current: ReplicationStatistics) {

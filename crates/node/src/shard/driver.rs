@@ -12,9 +12,10 @@ use super::event_loop::Shard;
 use super::{ConnectRequest, ShardEvent, ShardMessage};
 
 impl Shard {
-    fn queue_message(&mut self, role: ConnectionRole, message: impl WireMessage) {
+    fn queue_message(&mut self, role: ConnectionRole, message: impl WireMessage, barrier: Option<u64>) {
         let Some(slot) = self.connections.find_slot(role) else { return };
         let connection = self.connections.list_for_send(slot);
+        barrier.into_iter().for_each(|number| connection.delay_meter.record_barrier(number));
         let version = connection.socket.link_version.expect("a link has negotiated its version");
         match message.encode(version, connection.output.get_header_buffer()) {
             Ok(Some(payload)) => connection.output.push_payload(payload),
@@ -69,11 +70,12 @@ impl ShardDriver for Shard {
     }
 
     fn send_request(&mut self, key: LinkKey, request: Request) {
-        self.queue_message(ConnectionRole::OutboundLink(key), request);
+        let barrier = if let Request::Barrier(number) = request { Some(number) } else { None };
+        self.queue_message(ConnectionRole::OutboundLink(key), request, barrier);
     }
 
     fn send_reply(&mut self, connection: ConnectionId, reply: Reply) {
-        self.queue_message(ConnectionRole::InboundLink(connection), reply);
+        self.queue_message(ConnectionRole::InboundLink(connection), reply, None);
     }
 
     fn transmit_to_host(&mut self, key: ConnectionKey) {

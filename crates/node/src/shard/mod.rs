@@ -11,6 +11,7 @@ mod event_loop;
 mod load_meter;
 mod mailbox;
 mod measurements;
+mod queue_delay;
 mod registration;
 mod socket_waits;
 mod standby;

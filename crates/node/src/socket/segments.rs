@@ -1,15 +1,15 @@
 //! Reads from `TCP_INFO` how many segments a connection has sent and lost, and whether its peer is silent.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use voldrain_replication::LinkSilence;
+use voldrain_tcp::read_tcp_info;
 use voldrain_types::NodeId;
 use voldrain_types::health::LinkSample;
 
-/// Indexes of 32-bit words in Linux's `struct tcp_info`, which only grows. glibc's definition ends before
-/// the last two.
+/// Indexes of 32-bit words in Linux's `struct tcp_info`.
 const UNACKED_INDEX: usize = 6;
 const LAST_ACK_RECV_INDEX: usize = 14;
 const TOTAL_RETRANS_INDEX: usize = 25;
@@ -84,23 +84,6 @@ pub(crate) fn find_silence(socket: BorrowedFd) -> Option<LinkSilence> {
     let timeout_count = backoff_count.max((u32::from(retransmission_count) + 1).ilog2() as u8);
     let duration = Duration::from_millis(info[LAST_ACK_RECV_INDEX].into());
     (retransmission_count > 0).then_some(LinkSilence { duration, timeout_count })
-}
-
-#[allow(unsafe_code)]
-fn read_tcp_info(socket: BorrowedFd) -> io::Result<[u32; DSACK_DUPS_INDEX + 1]> {
-    let mut info = [0; DSACK_DUPS_INDEX + 1];
-    let mut size_bytes = size_of_val(&info) as libc::socklen_t;
-    // SAFETY: the kernel writes at most `size_bytes` to `info`, for which every bit pattern is valid.
-    let result = unsafe {
-        libc::getsockopt(
-            socket.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_INFO,
-            info.as_mut_ptr().cast(),
-            &raw mut size_bytes,
-        )
-    };
-    if result == 0 { Ok(info) } else { Err(io::Error::last_os_error()) }
 }
 
 #[cfg(test)]

@@ -137,7 +137,7 @@ pub(super) struct Connection {
     incomplete_pdu_deadline: Option<Timestamp>,
     next_withdrawal_at: Timestamp,
     received_command_count: u64,
-    outstanding_command_count: u32,
+    pub outstanding_command_count: u32,
 }
 
 impl Connection {

@@ -18,6 +18,7 @@ mod moves;
 mod overload;
 mod ownership;
 mod packaging;
+mod packet_limit;
 mod patch_night;
 mod peer_routes;
 mod placement;

@@ -1,0 +1,119 @@
+//! Lets small messages and acknowledgements share packets while the network has a queue.
+//!
+//! A connection then sends at most one small packet in each *send interval*, which is no longer than the time that its
+//! messages wait in that queue anyway. The first message after a pause is never held. journal/packets.md has the
+//! measurements.
+
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+/// A shorter interval would add more timer wake-ups than it saves packets.
+const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_SEND_INTERVAL: Duration = Duration::from_millis(128);
+/// This much output is worth a packet of its own.
+const MAX_HELD_BYTES: usize = 64 << 10;
+/// Linux delays an acknowledgement for less than the socket's minimum RTO, and for 40 ms at most. So that minimum is
+/// raised to this multiple of the send interval, within `RAISED_RTOS`.
+const RTO_FACTOR: u32 = 6;
+const RAISED_RTOS: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(56)];
+
+/// Returns the send interval for a queueing delay. Zero means that nothing is held.
+pub fn compute_send_interval(queue_delay: Duration) -> Duration {
+    if queue_delay < MIN_SEND_INTERVAL { Duration::ZERO } else { queue_delay.min(MAX_SEND_INTERVAL) }
+}
+
+/// The pacing state of one connection. Its times count from any fixed origin.
+#[derive(Debug, Default)]
+pub struct SendPacer {
+    /// When the connection last sent all its output, if that was small. The rest of a large message is never held.
+    small_send_at: Option<Duration>,
+    /// `None` while the socket has the minimum RTO of `set_latency_options`.
+    raised_rto: Option<Duration>,
+}
+
+impl SendPacer {
+    /// Returns until when `pending_bytes` of output should wait for more, or `None` if it is due.
+    pub fn get_release_time(
+        &self,
+        now: Duration,
+        interval: Duration,
+        pending_bytes: usize,
+    ) -> Option<Duration> {
+        let release_at = self.small_send_at? + interval;
+        // Output that is nearly due goes at once, so that one wake-up releases several connections.
+        (now + interval / 8 < release_at && (1..MAX_HELD_BYTES).contains(&pending_bytes))
+            .then_some(release_at)
+    }
+
+    /// Records that the socket was offered `offered_bytes`, of which it left `remaining_bytes`.
+    pub fn record_send(&mut self, now: Duration, offered_bytes: usize, remaining_bytes: usize) {
+        self.small_send_at = (offered_bytes < MAX_HELD_BYTES && remaining_bytes == 0).then_some(now);
+    }
+
+    /// Lets the acknowledgements of `socket` wait for its next send, in proportion to `interval`.
+    ///
+    /// A kernel without `TCP_RTO_MIN_US` refuses this, and then only sends more packets.
+    pub fn adjust_ack_delay(&mut self, socket: &impl AsFd, interval: Duration) {
+        let rto = self.select_rto(interval);
+        let previous_rto = std::mem::replace(&mut self.raised_rto, rto);
+        if previous_rto != rto {
+            match rto {
+                Some(rto) => {
+                    _ = crate::set_option(socket.as_fd(), crate::TCP_RTO_MIN_US, rto.as_micros() as i32)
+                }
+                None => _ = crate::set_latency_options(socket),
+            }
+            if previous_rto.is_none() {
+                // An idle socket's RTO predates the queue. Linear timeouts would send its next segment seven times.
+                _ = crate::set_option(socket.as_fd(), crate::TCP_THIN_LINEAR_TIMEOUTS, 0);
+            }
+        }
+    }
+
+    /// Keeps the present value while it is near the ideal one, because each change is a system call.
+    fn select_rto(&self, interval: Duration) -> Option<Duration> {
+        let [min_rto, max_rto] = RAISED_RTOS;
+        let ideal = (interval * RTO_FACTOR).min(max_rto);
+        let is_near = |rto: &Duration| (*rto / 2..*rto * 3 / 2).contains(&ideal);
+        self.raised_rto.filter(is_near).or((ideal >= min_rto).then_some(ideal))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn from_ms(duration_ms: u64) -> Duration {
+        Duration::from_millis(duration_ms)
+    }
+
+    #[test]
+    fn small_output_waits_for_the_end_of_the_interval_after_a_small_send() {
+        let mut pacer = SendPacer::default();
+        assert_eq!(pacer.get_release_time(from_ms(100), from_ms(8), 100), None);
+        pacer.record_send(from_ms(100), 100, 0);
+        assert_eq!(pacer.get_release_time(from_ms(101), from_ms(8), 100), Some(from_ms(108)));
+        assert_eq!(pacer.get_release_time(from_ms(108), from_ms(8), 100), None);
+        assert_eq!(pacer.get_release_time(from_ms(100), Duration::ZERO, 100), None);
+        assert_eq!(pacer.get_release_time(from_ms(101), from_ms(8), MAX_HELD_BYTES), None);
+    }
+
+    #[test]
+    fn nothing_waits_after_a_large_or_partial_send() {
+        for (offered_bytes, remaining_bytes) in [(MAX_HELD_BYTES, 0), (100, 1)] {
+            let mut pacer = SendPacer::default();
+            pacer.record_send(from_ms(100), offered_bytes, remaining_bytes);
+            assert_eq!(pacer.get_release_time(from_ms(101), from_ms(8), 1), None);
+        }
+    }
+
+    #[test]
+    fn minimum_rto_follows_large_changes_of_the_interval_and_ends_with_it() {
+        let (mut pacer, socket) = (SendPacer::default(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let rtos_ms = [1, 4, 5, 3, 32, 2, 0].map(|interval_ms| {
+            pacer.adjust_ack_delay(&socket, from_ms(interval_ms));
+            pacer.raised_rto.map_or(0, |rto| rto.as_millis())
+        });
+        assert_eq!(rtos_ms, [0, 24, 24, 24, 56, 12, 0]);
+    }
+}
