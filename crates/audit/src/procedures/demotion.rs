@@ -1,4 +1,4 @@
-//! P1 while a replica is demoted, and failures of the other replicas while it lags.
+//! P1 and P5 while a replica is demoted, and failures of the other replicas while it lags.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -10,9 +10,11 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::copies::{check_copy_counts, find_block_holders};
-use crate::api::{get_text, list_replica_nodes};
+use crate::api::{get_items, get_text, list_replica_nodes};
 use crate::daemon::{Daemon, freeze_daemons, kill_daemons, list_names, thaw_daemons};
 use crate::faults::draw_duration;
+use crate::faults::process::freeze_daemon;
+use crate::operator::LabelKind;
 use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
 use crate::volume::{Device, WriteKind};
@@ -21,6 +23,7 @@ use crate::volume::{Device, WriteKind};
 const MAX_STALL_DURATION: Duration = Duration::from_millis(600);
 /// A busy machine can exhaust a node's demotions, or stall a second replica.
 const MAX_ATTEMPT_COUNT: usize = 6;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Repeats `stall_and_crash` until a replica has lacked an acknowledged write.
 pub async fn check_lagging_replica(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
@@ -100,6 +103,45 @@ async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng) -> Result<bool> {
     fixture.check_recovery().await?;
     load.delete_volume(api, &devices).await?;
     Ok(is_lagging)
+}
+
+/// One node stalls again and again, too briefly for a drop, while another retires. The retirement must complete, or
+/// name a blocker for as long as it does not.
+pub async fn check_drain_beside_stalls(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
+    let Fixture { api, cluster, load, operator, .. } = fixture;
+    for volume in &load.volumes {
+        api.post(&format!("{}/set", volume.get_api_path()), json!({"demotion": true})).await?;
+    }
+    let nodes = cluster.shuffle_nodes(rng);
+    let (drained_nodes, is_finished) = (list_names(&nodes[1..2]), Cell::new(false));
+    let (stall_duration, run_duration) = (draw_duration(rng, 20..400), draw_duration(rng, 5..60));
+    let stall = async {
+        while !is_finished.get() {
+            freeze_daemon(nodes[0], stall_duration).await?;
+            sleep(run_duration).await;
+        }
+        Ok(())
+    };
+    let drain = async {
+        sleep(Duration::from_secs(1)).await;
+        operator.add_label(api, &drained_nodes, LabelKind::Retire).await?;
+        let (start, condition) =
+            (Instant::now(), json!({"condition": "nodes-drained", "nodes": drained_nodes, "retire": true}));
+        let is_complete = api.wait_until(condition, DRAIN_TIMEOUT).await?;
+        let drains = api.post("/v1/drain-status", json!({"nodes": drained_nodes})).await?;
+        is_finished.set(true);
+        let elapsed = start.elapsed();
+        report::log(format!(
+            "stalls of {stall_duration:?} every {run_duration:?}: after {elapsed:?}, {drains}"
+        ));
+        report::raise_maximum("drain_beside_stalls_ms", elapsed.as_millis() as u64);
+        ensure!(
+            is_complete || drains[0]["state"] == "retired" || !get_items(&drains[0]["blockers"]).is_empty(),
+            "the drain names no blocker after {DRAIN_TIMEOUT:?}: {drains}"
+        );
+        Ok(())
+    };
+    tokio::try_join!(stall, drain).map(drop)
 }
 
 /// Reads the newest of `block_count` blocks, which only the lagging replica lacks, as soon as any node serves them.

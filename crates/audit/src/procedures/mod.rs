@@ -69,6 +69,7 @@ pub enum Procedure {
     LaggingReplica,
     DeposedLeader,
     ClonesAndReverts,
+    DrainBesideStalls,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
@@ -77,7 +78,7 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
     let procedure = match procedure {
         DiskReplacement if !has_second_disks => StoreRestore,
         DeposedLeader if fixture.cluster.etcd_members.is_empty() => DeposedTarget,
-        LaggingReplica | ClonesAndReverts if !fixture.is_upgraded() => Acknowledgements,
+        LaggingReplica | ClonesAndReverts | DrainBesideStalls if !fixture.is_upgraded() => Acknowledgements,
         _ => procedure,
     };
     // A balancing of an earlier episode would move the replicas that a procedure places on certain nodes.
@@ -98,6 +99,7 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         LossBesideDelta => copies::check_loss_beside_delta(fixture, rng).await,
         ServingRestore => serving_restore::check_serving_restore(fixture, rng).await,
         ClonesAndReverts => fills::check_clones_and_reverts(fixture, rng).await,
+        DrainBesideStalls => demotion::check_drain_beside_stalls(fixture, rng).await,
         DeposedLeader => leadership::check_deposed_leader(fixture, rng).await,
         LaggingReplica => demotion::check_lagging_replica(fixture, rng).await,
         LogHoles => log_holes::check_log_holes(fixture, rng).await,
