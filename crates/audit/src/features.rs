@@ -8,7 +8,7 @@ use rand::prelude::*;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use crate::api::Api;
+use crate::api::{Api, get_items, get_text};
 use crate::faults::draw_duration;
 use crate::faults::process::freeze_daemon;
 use crate::report;
@@ -42,6 +42,26 @@ impl Features {
         }
         Ok(())
     }
+}
+
+/// Runs `operation` while no volume allows demotion or has a lagging replica.
+pub async fn run_without_demotion(api: &Api, operation: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut volumes = api.list("/v1/volumes").await?;
+    volumes.retain(|volume| volume["demotion"] == true);
+    let set_demotion = async |is_allowed: bool| {
+        for volume in &volumes {
+            let path = format!("/v1/volumes/{}/set", get_text(&volume["name"]));
+            api.post(&path, json!({"demotion": is_allowed})).await?;
+        }
+        anyhow::Ok(())
+    };
+    set_demotion(false).await?;
+    api.poll("/v1/volumes", "no lagging replica", |page| {
+        get_items(&page["items"]).iter().all(|volume| volume["lag"].is_null())
+    })
+    .await?;
+    operation.await?;
+    set_demotion(true).await
 }
 
 /// Freezes one node at a time, mostly too briefly for a drop, so that other faults meet a demoted replica.

@@ -12,6 +12,7 @@ use super::backup::BackupMethod;
 use super::{STALL_DURATION, retry_until_ok};
 use crate::api::{get_items, list_replica_nodes};
 use crate::daemon::{Daemon, kill_daemons, list_names, start_daemons};
+use crate::features::run_without_demotion;
 use crate::load::{TWO_REPLICA_VOLUME_INDEX, get_host_nqn};
 use crate::operator::LabelKind;
 use crate::report;
@@ -69,15 +70,22 @@ pub async fn check_store_restore(fixture: &Fixture, rng: &mut StdRng) -> Result<
     let replica_nodes = list_replica_nodes(&record, &["in-sync", "syncing", "stale"]);
     let has_absent_member = old_nodes.iter().any(|node| replica_nodes.contains(&&*node.name));
 
-    method.back_up_running_store(cluster).await?;
-    kill_daemons(cluster.list_control_plane()).await?;
-    kill_daemons(old_nodes.iter().copied()).await?;
-    method.back_up_stopped_store(cluster).await?;
-    start_daemons(cluster.list_control_plane())?;
-    if variant == OldNodesReturnFirst {
-        end_wait_for_absent_nodes(fixture, &pinned_devices[0]).await?;
+    let back_up_store = async {
+        method.back_up_running_store(cluster).await?;
+        kill_daemons(cluster.list_control_plane()).await?;
+        kill_daemons(old_nodes.iter().copied()).await?;
+        method.back_up_stopped_store(cluster).await?;
+        start_daemons(cluster.list_control_plane())?;
+        if variant == OldNodesReturnFirst {
+            end_wait_for_absent_nodes(fixture, &pinned_devices[0]).await?;
+        }
+        load.wait_for_progress(RECOVERY_TIMEOUT).await.context("no service after the backup")
+    };
+    // With demotion, a new leader cannot continue a volume without two of its three replicas (docs/demotion.md).
+    match variant {
+        OldNodesReturnFirst => run_without_demotion(api, back_up_store).await?,
+        _ => back_up_store.await?,
     }
-    load.wait_for_progress(RECOVERY_TIMEOUT).await.context("no service after the backup")?;
     load.delete_volume(api, &deleted_devices).await?;
     let created_devices = load.create_volume(api, json!({})).await?;
     load.start_workers(&created_devices);
