@@ -1,25 +1,48 @@
 //! Limits what a node asks of the leader, however many of its members are late.
 //!
-//! One message with requests is unanswered at a time, and later requests are batched behind it. Each request costs a
-//! token. A report without a request waits for the next heartbeat or status report.
+//! One message with requests is unanswered at a time, and later requests are batched behind it. Messages and requests
+//! each have a budget. A request without one waits, oldest first, and its target withdraws it when the member answers.
+//! So on a noisy network the budget goes to the longest stalls. A report without a request waits for the next
+//! heartbeat or status report.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_types::control::NodeMessage;
-use voldrain_types::{DemotionVerdict, LagReport, Timestamp, VolumeId};
+use voldrain_types::{LagReport, Timestamp, VolumeId};
 
-/// One token is added in this time.
-const TOKEN_INTERVAL: Duration = Duration::from_millis(50);
-/// Covers all targets of a node whose own disk stalls.
-const MAX_TOKEN_COUNT: u32 = 200;
+/// Gains a token every `INTERVAL_MS`, up to `CAPACITY`.
+#[derive(Default)]
+struct TokenBucket<const INTERVAL_MS: u64, const CAPACITY: u32> {
+    /// When all tokens will have returned.
+    refilled_at: Timestamp,
+}
+
+impl<const INTERVAL_MS: u64, const CAPACITY: u32> TokenBucket<INTERVAL_MS, CAPACITY> {
+    const INTERVAL: Duration = Duration::from_millis(INTERVAL_MS);
+
+    fn get_next_token_time(&self) -> Timestamp {
+        self.refilled_at.saturating_sub(Self::INTERVAL * (CAPACITY - 1))
+    }
+
+    fn take_token(&mut self, now: Timestamp) -> bool {
+        let has_token = self.get_next_token_time() <= now;
+        if has_token {
+            self.refilled_at = self.refilled_at.max(now) + Self::INTERVAL;
+        }
+        has_token
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct LagReports {
-    unsent: BTreeMap<VolumeId, LagReport>,
+    /// The latest report of each volume, and its position in the order of arrival.
+    unsent: BTreeMap<VolumeId, (u64, LagReport)>,
+    arrival_count: u64,
     is_awaiting_verdicts: bool,
-    /// When all tokens will have returned.
-    refilled_at: Timestamp,
+    message_budget: TokenBucket<50, 100>,
+    /// Its capacity covers all targets of a node whose own disk stalls twice.
+    request_budget: TokenBucket<5, 400>,
 }
 
 impl LagReports {
@@ -30,46 +53,42 @@ impl LagReports {
     }
 
     pub fn add_reports(&mut self, reports: Vec<LagReport>) {
-        self.unsent.extend(reports.into_iter().map(|report| (report.volume, report)));
+        for report in reports {
+            self.arrival_count += 1;
+            self.unsent.insert(report.volume, (self.arrival_count, report));
+        }
     }
 
     pub fn handle_verdicts(&mut self) {
         self.is_awaiting_verdicts = false;
     }
 
-    fn take_token(&mut self, now: Timestamp) -> bool {
-        let refilled_at = self.refilled_at.max(now) + TOKEN_INTERVAL;
-        let has_token = refilled_at <= now + TOKEN_INTERVAL * MAX_TOKEN_COUNT;
-        if has_token {
-            self.refilled_at = refilled_at;
-        }
-        has_token
+    fn iter_requests(&self) -> impl Iterator<Item = &(u64, LagReport)> {
+        self.unsent.values().filter(|(_, report)| report.requested_node.is_some())
     }
 
-    /// Returns the message to send, if any is due or `should_flush`, and the refusals of the requests without a token.
-    pub fn take_message(
-        &mut self,
-        now: Timestamp,
-        should_flush: bool,
-    ) -> (Option<NodeMessage>, Vec<DemotionVerdict>) {
-        let (mut refusals, mut has_request) = (Vec::new(), false);
-        let mut unsent = std::mem::take(&mut self.unsent);
-        for report in unsent.values_mut().filter(|report| report.requested_node.is_some()) {
-            if self.is_awaiting_verdicts {
-                break;
-            } else if self.take_token(now) {
-                has_request = true;
-            } else {
-                report.requested_node = None;
-                refusals.push(report.build_verdict(false));
-            }
+    /// Returns when the budget allows the next message with requests, if any waits for nothing else.
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        (!self.is_awaiting_verdicts && self.iter_requests().next().is_some())
+            .then(|| self.message_budget.get_next_token_time().max(self.request_budget.get_next_token_time()))
+    }
+
+    /// Returns the message to send, if a request is due, or if `should_flush` and there is another report.
+    pub fn take_message(&mut self, now: Timestamp, should_flush: bool) -> Option<NodeMessage> {
+        let mut reports = Vec::new();
+        if self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
+            self.is_awaiting_verdicts = self.message_budget.take_token(now);
+            let mut requests =
+                Vec::from_iter(self.iter_requests().map(|(index, report)| (*index, report.volume)));
+            requests.sort_unstable();
+            let admitted = requests.into_iter().take_while(|_| self.request_budget.take_token(now));
+            reports.extend(admitted.filter_map(|(_, volume)| Some(self.unsent.remove(&volume)?.1)));
         }
-        let is_due = |report: &LagReport| has_request || should_flush && report.requested_node.is_none();
-        let reports =
-            Vec::from_iter(unsent.extract_if(.., |_, report| is_due(report)).map(|(_, report)| report));
-        self.unsent = unsent;
-        self.is_awaiting_verdicts |= has_request;
-        ((!reports.is_empty()).then_some(NodeMessage::LagReports { reports }), refusals)
+        if should_flush || !reports.is_empty() {
+            let others = self.unsent.extract_if(.., |_, (_, report)| report.requested_node.is_none());
+            reports.extend(others.map(|(_, (_, report))| report));
+        }
+        (!reports.is_empty()).then_some(NodeMessage::LagReports { reports })
     }
 }
 
@@ -90,37 +109,49 @@ mod tests {
         }))
     }
 
-    /// Returns the numbers of reports, requests and refusals.
-    fn count_items(queue: &mut LagReports, now: Timestamp, should_flush: bool) -> [usize; 3] {
-        let (message, refusals) = queue.take_message(now, should_flush);
-        let reports =
-            if let Some(NodeMessage::LagReports { reports }) = message { reports } else { Vec::new() };
-        [
-            reports.len(),
-            reports.iter().filter(|report| report.requested_node.is_some()).count(),
-            refusals.len(),
-        ]
+    /// Returns the number of reports in the next message, and the volumes of its requests.
+    fn take_requests(queue: &mut LagReports, now: Timestamp, should_flush: bool) -> (usize, Vec<u64>) {
+        let Some(NodeMessage::LagReports { reports }) = queue.take_message(now, should_flush) else {
+            return (0, Vec::new());
+        };
+        let requests = reports.iter().filter(|report| report.requested_node.is_some());
+        (reports.len(), requests.map(|report| report.volume.0).collect())
     }
 
     #[test]
     fn requests_are_batched_behind_an_unanswered_message() {
         let mut queue = LagReports::default();
         queue.add_reports(build_reports(0..1, Some(NodeId(1))));
-        assert_eq!(count_items(&mut queue, Timestamp::ZERO, false), [1, 1, 0]);
+        assert_eq!(take_requests(&mut queue, Timestamp::ZERO, false), (1, vec![0]));
         queue.add_reports([build_reports(1..4, Some(NodeId(1))), build_reports(4..6, None)].concat());
-        assert_eq!(count_items(&mut queue, Timestamp::ZERO, false), [0, 0, 0]);
-        assert_eq!(count_items(&mut queue, Timestamp::ZERO, true), [2, 0, 0]);
+        assert_eq!(take_requests(&mut queue, Timestamp::ZERO, false), (0, vec![]));
+        assert_eq!(take_requests(&mut queue, Timestamp::ZERO, true), (2, vec![]));
         queue.handle_verdicts();
-        assert_eq!(count_items(&mut queue, Timestamp::ZERO, false), [3, 3, 0]);
+        assert_eq!(take_requests(&mut queue, Timestamp::ZERO, false), (3, vec![1, 2, 3]));
     }
 
     #[test]
-    fn requests_beyond_the_budget_are_refused() {
+    fn requests_beyond_the_budget_wait_oldest_first_unless_they_are_withdrawn() {
         let mut queue = LagReports::default();
-        for (now, request_count) in [(Duration::ZERO, 200), (Duration::from_secs(1), 20)] {
-            queue.add_reports(build_reports(0..300, Some(NodeId(1))));
-            assert_eq!(count_items(&mut queue, now, false), [300, request_count, 300 - request_count]);
-            queue.handle_verdicts();
-        }
+        queue.add_reports([100..510, 0..100].map(|volumes| build_reports(volumes, Some(NodeId(1)))).concat());
+        assert_eq!(take_requests(&mut queue, Timestamp::ZERO, false), (400, Vec::from_iter(100..500)));
+        queue.handle_verdicts();
+        queue.add_reports(build_reports(500..509, None));
+        assert_eq!(queue.get_next_deadline(), Some(Duration::from_millis(5)));
+        assert_eq!(take_requests(&mut queue, Duration::from_millis(15), false), (12, vec![509, 0, 1]));
+    }
+
+    #[test]
+    fn node_sends_twenty_messages_with_requests_a_second_after_its_burst() {
+        let mut queue = LagReports::default();
+        let mut count_messages = |times_ms: std::ops::Range<u64>| {
+            let is_sent = |time_ms: &u64| {
+                queue.add_reports(build_reports(0..1, Some(NodeId(1))));
+                queue.handle_verdicts();
+                queue.take_message(Duration::from_millis(*time_ms), false).is_some()
+            };
+            times_ms.filter(is_sent).count()
+        };
+        assert_eq!([0..1000, 1000..2000].map(&mut count_messages), [119, 20]);
     }
 }

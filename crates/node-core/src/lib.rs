@@ -263,6 +263,9 @@ impl NodeCore {
 
     /// Acts on the events since the last call, and on the deadlines that have passed.
     pub fn process(&mut self, now: Timestamp) {
+        if self.get_request_deadline().is_some_and(|deadline| deadline <= now) {
+            self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+        }
         self.processed_at = now;
         self.apply_inbox(now);
         self.release_messages();
@@ -288,8 +291,14 @@ impl NodeCore {
             self.streams.get_next_deadline(),
             self.inventory.get_next_deadline(),
             self.shutdown.get_deadline(),
+            self.get_request_deadline(),
         ];
         deadlines.into_iter().flatten().min()
+    }
+
+    /// Returns when the requests for demotions that lacked a budget at the last `process` get one.
+    fn get_request_deadline(&self) -> Option<Timestamp> {
+        self.outbox.lag_reports.get_next_deadline().filter(|deadline| *deadline > self.processed_at)
     }
 
     /// Returns what is to be sent on `stream`. Reports merge until then, which bounds their size.
@@ -313,10 +322,8 @@ impl NodeCore {
         messages.extend(self.found_disks.take_message(stream));
         let reports = self.outbox.take_messages();
         let is_heartbeat_due = self.streams.take_due_heartbeat();
-        let (lag_reports, refusals) =
+        let lag_reports =
             self.outbox.lag_reports.take_message(self.processed_at, is_heartbeat_due || !reports.is_empty());
-        self.outputs
-            .extend(refusals.into_iter().map(|verdict| Output::Shards(ShardCommand::Demotion(verdict))));
         messages.extend(lag_reports.into_iter().chain(reports));
         if let Some(statistics) = is_heartbeat_due.then(get_statistics).flatten() {
             let volume_loads = self.outbox.take_volume_loads();

@@ -11,7 +11,7 @@ use crate::ReplicationConfig;
 /// Each sample moves the estimate of the median by this fraction of itself.
 const MEDIAN_STEP_DIVISOR: u32 = 64;
 const MIN_MEDIAN_STEP: Duration = Duration::from_micros(10);
-/// At most one read in this many is repeated, after the first `FREE_REPEAT_COUNT`.
+/// While the disk makes progress, at most one read in this many is repeated, after the first `FREE_REPEAT_COUNT`.
 const READS_PER_REPEAT: u64 = 20;
 const FREE_REPEAT_COUNT: u64 = 32;
 /// Both counts are halved this often, so they cover about a minute.
@@ -44,6 +44,11 @@ impl Masking {
 
     pub fn has_lag_capacity(&self, config: &ReplicationConfig) -> bool {
         self.lag_bytes < config.buffer_bytes / LAG_BUFFER_DIVISOR
+    }
+
+    /// Stops at half of the capacity, so that the limits which are granted already rarely reach all of it.
+    pub fn may_raise_lag(&self, config: &ReplicationConfig) -> bool {
+        self.lag_bytes < config.buffer_bytes / LAG_BUFFER_DIVISOR / 2
     }
 
     pub fn record_read(&mut self, now: Timestamp) {

@@ -166,6 +166,11 @@ impl Credits {
         self.windows.get(&resource)?.get_stall_start()
     }
 
+    /// Returns the mean latencies of the resource's last two rounds, oldest first.
+    pub fn get_round_latencies(&self, resource: Resource) -> [Duration; 2] {
+        self.windows.get(&resource).map_or_else(Default::default, |window| window.round_latencies)
+    }
+
     /// Whether writes have been late after `start` on a large share of the disks outside the node of `resource`. They
     /// must include one of `member_resources`, or span `MIN_LATE_NODE_COUNT` nodes.
     pub fn are_other_disks_late(

@@ -92,6 +92,8 @@ pub(crate) struct Window {
     /// By `Class`.
     in_flight_bytes: [usize; 4],
     round: Round,
+    /// The mean latencies of the last two rounds, oldest first.
+    pub(super) round_latencies: [Duration; 2],
     last_progress_at: Timestamp,
     /// The latest period with heavy requests in flight, apart from gaps up to `MAX_HEAVY_GAP`.
     heavy_period: Range<Timestamp>,
@@ -113,6 +115,7 @@ impl Window {
             egress_limit_bytes: usize::MAX,
             in_flight_bytes: [0; 4],
             round: Round::default(),
+            round_latencies: Default::default(),
             last_progress_at: Timestamp::ZERO,
             heavy_period: Range::default(),
             contended_until: Timestamp::ZERO,
@@ -231,6 +234,7 @@ impl Window {
         let round =
             std::mem::replace(&mut self.round, Round { start: now, max_heavy_bytes, ..Round::default() });
         let latency = round.latency_sum / round.sample_count;
+        self.round_latencies = [self.round_latencies[1], latency];
         let is_contended = now < self.contended_until;
         let is_sustained = self.heavy_period.end >= self.heavy_period.start + SUSTAINED_DURATION;
         let min_bytes = match is_contended && is_sustained {

@@ -2,7 +2,7 @@
 //!
 //! A member is in the lagging set from its grant until it holds every acknowledged entry, and the report that omits it
 //! ends the grant. While the grant is in use the member is *demoted*: it still gets every entry, and commits wait for it.
-//! The log keeps what it lacks, so a full window blocks writes as before.
+//! The log keeps what it lacks, and `lag.rs` limits how much that is.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use voldrain_types::quorum::Quorum;
 use voldrain_types::{DemotionVerdict, LagReport, NodeId, Timestamp, VolumeRecord};
 
+use super::lag::LagLimit;
 use super::member::MemberState;
 use super::{Target, TargetEnv};
 use crate::context::Context;
@@ -18,9 +19,8 @@ use crate::{Output, Safeguard};
 
 /// A grant outlives its use by this long, so that a member which is often late costs few requests.
 const IDLE_GRANT_DURATION: Duration = Duration::from_millis(50);
-/// After this long the target waits again for a member that has made progress within `PROGRESS_TIMEOUT`.
+/// An older grant is returned as soon as its member has caught up, because the leader may need that member in sync.
 const MAX_GRANT_DURATION: Duration = Duration::from_secs(1);
-const PROGRESS_TIMEOUT: Duration = Duration::from_millis(250);
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
@@ -42,6 +42,7 @@ struct Delay {
 pub(super) struct Demotion {
     lagging_nodes: Vec<NodeId>,
     grant: Option<Grant>,
+    pub lag_limit: LagLimit,
     /// By `Direction`.
     delays: [Option<Delay>; 2],
     /// The request of the latest report, until its verdict.
@@ -62,6 +63,7 @@ impl Demotion {
         Self {
             lagging_nodes,
             grant: None,
+            lag_limit: LagLimit::default(),
             delays: [None; 2],
             requested_node: None,
             request_after: Timestamp::ZERO,
@@ -74,6 +76,10 @@ impl Demotion {
 
     pub fn has_lagging_member(&self) -> bool {
         !self.lagging_nodes.is_empty()
+    }
+
+    pub fn has_grant_expired(&self, time: Timestamp) -> bool {
+        self.grant.is_some_and(|grant| time >= grant.granted_at + MAX_GRANT_DURATION)
     }
 
     /// Repeats the report for a new stream, and discards the verdict that an earlier leader may still send.
@@ -147,18 +153,27 @@ impl Target {
             && context.masking.has_lag_capacity(&context.config)
     }
 
-    /// Returns the member that alone keeps requests waiting, and when it will have done so for the demotion delay.
+    /// Returns the member that alone keeps requests waiting, and when its demotion is due. For writes it must have stalled,
+    /// because no write is acknowledged ahead of a member that is only slow.
     fn find_late_member(&self, context: &Context) -> Option<(NodeId, Timestamp)> {
-        let delay = context.masking.get_delay(&context.config);
-        let delays = self.demotion.delays.iter().flatten().map(|delay| (delay.node, delay.since));
+        let [read_delay, write_delay] = self.demotion.delays;
         // Writes that wait for credit have not been sent, so the entries of other volumes show the delay.
         let is_blocked = self.flows[Direction::Write as usize].waiting_since.is_some();
-        let stalls = self.members.iter_awaited().filter(|_| is_blocked).filter_map(|member| {
-            Some((member.record.node, context.credits.get_stall_start(member.get_resource())?))
+        if read_delay.is_none() && write_delay.is_none() && !is_blocked {
+            return None;
+        }
+        let delay = context.masking.get_delay(&context.config);
+        let late_writer = write_delay.and_then(|Delay { node, since, .. }| {
+            let member = self.members.iter().find(|member| member.record.node == node)?;
+            let stall_time = if member.is_complete() { member.find_stall_time(context, delay) } else { None };
+            Some((node, (since + delay).max(stall_time.unwrap_or_default())))
         });
-        let is_shared = stalls.clone().filter(|(_, start)| *start + delay <= context.now).count() > 1;
-        let (node, since) = delays.chain(stalls.filter(|_| !is_shared)).min_by_key(|(_, since)| *since)?;
-        Some((node, since + delay))
+        let stalls = (self.members.iter_awaited().filter(|_| is_blocked))
+            .filter_map(|member| Some((member.record.node, member.find_stall_time(context, delay)?)));
+        let is_shared = stalls.clone().filter(|(_, due_at)| *due_at <= context.now).count() > 1;
+        let late_reader = read_delay.map(|Delay { node, since, .. }| (node, since + delay));
+        let candidates = late_reader.into_iter().chain(late_writer).chain(stalls.filter(|_| !is_shared));
+        candidates.min_by_key(|(_, due_at)| *due_at)
     }
 
     /// Notes which member, if any, is the only one that the oldest request of `direction` waits for.
@@ -213,6 +228,9 @@ impl Target {
             if !env.context.config.has_safeguard(Safeguard::DemotionReply) {
                 self.accept_grant(env, node);
             }
+        } else if late_node.is_none() && self.demotion.requested_node.take().is_some() {
+            // A request that still waits for the node's budget leaves it to longer stalls.
+            self.demotion.is_report_due = true;
         }
     }
 
@@ -222,21 +240,32 @@ impl Target {
             return;
         };
         let member = &self.members[index];
-        let has_expired =
-            now >= grant.granted_at + MAX_GRANT_DURATION && now < member.progress_at + PROGRESS_TIMEOUT;
+        let has_expired = self.demotion.has_grant_expired(now);
         let has_recovered = || {
-            let barrier_time = member.link.and_then(|key| context.links.get_oldest_barrier_time(key));
+            let link = member
+                .link
+                .filter(|key| !self.demotion.has_grant_expired(context.links.get_last_reply_time(*key)));
+            let barrier_time = link.and_then(|key| context.links.get_oldest_barrier_time(key));
             self.holds_in_sync_position(context, member)
                 && barrier_time.is_none_or(|time| now < time + context.masking.get_delay(&context.config))
                 && (member.progress_at > grant.changed_at
                     || self.queues.get_oldest_arrival(Direction::Write).is_none())
         };
-        let is_needed = if member.is_demoted { !has_recovered() } else { late_node == Some(grant.node) };
-        let is_demoted = is_needed && !has_expired && self.may_demote(env, grant.node);
+        let is_needed = match member.is_demoted {
+            true => !has_recovered(),
+            // An expired grant is returned and requested again, unless the member could not be readmitted.
+            false => {
+                late_node == Some(grant.node)
+                    && !(has_expired && self.holds_in_sync_position(context, member))
+            }
+        };
+        let is_demoted = is_needed && self.may_demote(env, grant.node);
         if is_demoted != member.is_demoted {
             self.members[index].is_demoted = is_demoted;
+            self.members[index].has_caught_up_partly = false;
             self.demotion.grant = Some(Grant { changed_at: now, ..grant });
             self.demotion.delays = [None; 2];
+            self.demotion.lag_limit = LagLimit::default();
             env.context.statistics.demotion_count += u64::from(is_demoted);
             env.context.credits.request_schedule(Direction::Write);
         }
@@ -318,9 +347,11 @@ impl Target {
             .for_each(|direction| self.track_delay(context, direction));
         let member_deadline =
             self.find_late_member(context).map(|(_, due_at)| due_at.max(self.demotion.request_after));
+        let growth_time = self.find_lag_growth_time(context).filter(|_| self.log.count_unacknowledged() > 0);
         // What is due has been acted on, and the tick covers what could not be.
         member_deadline
             .into_iter()
+            .chain(growth_time)
             .chain(self.find_repeat_deadline(context))
             .filter(|deadline| *deadline > context.now)
             .min()

@@ -65,6 +65,8 @@ pub(super) struct MemberState {
     pub provisional_version: Option<MembershipVersion>,
     /// Requests complete without it, under a grant. It is still awaited, so commits and timeouts apply to it.
     pub is_demoted: bool,
+    /// It has stored an entry since its demotion began.
+    pub has_caught_up_partly: bool,
     /// The member's log is durable up to here.
     pub durable: SequenceNumber,
     /// The last barrier requested for this member.
@@ -109,6 +111,7 @@ impl MemberState {
             is_unproven: false,
             provisional_version: None,
             is_demoted: false,
+            has_caught_up_partly: false,
             durable: SequenceNumber::default(),
 
             requested_barrier: 0,
@@ -273,6 +276,10 @@ impl MemberState {
         first_count + second_count > MIN_BATCH_ENTRY_COUNT
     }
 
+    pub fn count_entries_in_flight(&self) -> usize {
+        self.charges.len()
+    }
+
     /// Whether the member is streaming and has not been sent all of `log`.
     pub fn has_unsent_entries(&self, log: &Log) -> bool {
         self.is_streaming() && self.sent < log.get_last_position().sequence
@@ -281,8 +288,7 @@ impl MemberState {
     /// Whether entries of `class` need credit from this member's window.
     ///
     /// Heavy writes need it from a syncing member too, or a member that is slower than the others would fall ever
-    /// further behind. One that has failed, has made no entry durable yet or has stalled delays nothing. Nor does
-    /// a demoted one, whose backlog the log's window and `Masking::lag_bytes` limit.
+    /// further behind. One that has failed, has made no entry durable yet or has stalled delays nothing.
     pub fn needs_credit(&self, context: &Context, class: Class) -> bool {
         let is_responsive = || {
             let stall_start = context.credits.get_stall_start(self.get_resource());
@@ -291,7 +297,7 @@ impl MemberState {
                 && !self.is_waiting_for_space
                 && stall_start.is_none_or(|start| context.get_age(start) <= context.config.member_timeout / 4)
         };
-        !self.is_demoted && (self.is_awaited() || (class != Class::Light && is_responsive()))
+        self.is_awaited() || (class != Class::Light && is_responsive())
     }
 
     /// Returns the class in which the member's window has room for an entry of `class`, if there is one.
@@ -435,6 +441,7 @@ impl MemberState {
             self.reported_latencies.record_completion(now.saturating_sub(start));
         }
         if is_measured {
+            self.has_caught_up_partly = self.is_demoted;
             context.masking.record_write_latency(self.latency.latest);
         }
         self.is_late_without_load &= !is_measured;

@@ -41,13 +41,17 @@ impl Members {
         self.iter_awaited().filter(|member| !member.is_demoted)
     }
 
+    pub fn get_demoted(&self) -> Option<&MemberState> {
+        self.iter().find(|member| member.is_demoted)
+    }
+
     /// Returns the replica on this node, unless its session is closed.
     pub fn get_local(&self) -> Option<&MemberState> {
         self.iter().find(|member| member.link.is_none() && !member.is_closed())
     }
 
     pub fn has_stalled_member(&self) -> bool {
-        self.iter_awaited().any(|member| member.failure.is_some_and(FailureReason::is_stall))
+        self.iter_blocking().any(|member| member.failure.is_some_and(FailureReason::is_stall))
     }
 }
 

@@ -13,6 +13,7 @@ mod env;
 mod fill;
 mod health;
 mod host_io;
+mod lag;
 mod latency;
 mod log;
 mod member;
@@ -279,7 +280,8 @@ impl Target {
             let durable = self.get_durable_sequence(env);
             // Nothing commits before initialization, so that until then any log can replace any other.
             if let Some(durable) = durable.filter(|_| self.record.is_initialized()) {
-                self.advance_log(env, durable);
+                let sequence = self.limit_lag(env.context, durable);
+                self.advance_log(env, sequence);
             }
             self.advance_snapshots(env);
             self.set_unproven_replicas(self.list_unproven_sources(env));
@@ -290,7 +292,7 @@ impl Target {
             }
             if admission == Admission::Stalled
                 && is_serving
-                && self.log.entries.is_empty()
+                && self.log.count_unacknowledged() == 0
                 && !self.members.has_stalled_member()
             {
                 self.stage = Stage::Running(Admission::Open);

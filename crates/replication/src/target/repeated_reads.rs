@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use voldrain_storage::{ExtentContent, ScanMode, ScanResult};
-use voldrain_types::{Member, Role, Timestamp};
+use voldrain_types::{DiskKey, Member, Role, Timestamp};
 
 use super::host_io::{BLOCK_BYTES, get_covering_blocks};
 use super::read_path::{Read, ReadState};
@@ -54,21 +54,24 @@ fn join_extents(result: ScanResult, length_bytes: usize) -> Option<Bytes> {
 }
 
 impl Target {
+    /// Whether the window that `build_resource` names on the local disk has finished nothing for the demotion delay.
+    fn has_local_stall(&self, context: &Context, build_resource: fn(DiskKey) -> Resource) -> bool {
+        let resource = self.members.get_local().map(|member| build_resource(member.record.disk));
+        (resource.and_then(|resource| context.credits.get_stall_start(resource)))
+            .is_some_and(|start| context.now >= start + context.masking.get_delay(&context.config))
+    }
+
     /// Returns how long a read waits for the local disk alone.
-    fn get_repeat_delay(&self, context: &Context) -> Option<Duration> {
-        let delay = context.masking.get_delay(&context.config);
-        let stall_start =
-            context.credits.get_stall_start(Resource::LocalReads(self.members.get_local()?.record.disk));
-        Some(if stall_start.is_some_and(|start| context.now >= start + delay) {
-            CACHED_READ_DELAY
-        } else {
-            delay
-        })
+    fn get_repeat_delay(&self, context: &Context) -> Duration {
+        match self.has_local_stall(context, Resource::LocalReads) {
+            true => CACHED_READ_DELAY,
+            false => context.masking.get_delay(&context.config),
+        }
     }
 
     pub(super) fn find_repeat_deadline(&self, context: &Context) -> Option<Timestamp> {
         let read = self.queues.reads.queue.iter().find(|read| read.can_be_repeated())?;
-        Some(read.times.queued_at + self.get_repeat_delay(context)?)
+        Some(read.times.queued_at + self.get_repeat_delay(context))
     }
 
     /// Returns a remote full replica that is not late itself. `selector` spreads the reads.
@@ -92,7 +95,11 @@ impl Target {
         {
             return;
         }
-        let Some(delay) = self.get_repeat_delay(context) else { return };
+        let delay = self.get_repeat_delay(context);
+        // Reads from the cache count as progress, so a stall may show only in the writes.
+        let is_disk_stalled = [Resource::LocalReads as fn(_) -> _, Resource::LocalWrites]
+            .into_iter()
+            .any(|build_resource| self.has_local_stall(context, build_resource));
         for index in 0..self.queues.reads.queue.len() {
             let read = &self.queues.reads.queue[index];
             if !read.can_be_repeated() || context.now < read.times.queued_at + delay {
@@ -100,7 +107,11 @@ impl Target {
             }
             let reader = self.choose_reader(context, context.statistics.repeated_read_count as usize);
             let read = &mut self.queues.reads.queue[index];
-            let Some(reader) = reader.filter(|_| context.masking.admit_repeated_read()) else {
+            // A read that waits for the credit of a working disk, or for the network, is late because of load.
+            let is_started = matches!(read.state, ReadState::Reading);
+            let Some(reader) =
+                reader.filter(|_| is_disk_stalled || is_started && context.masking.admit_repeated_read())
+            else {
                 read.repeat = Repeat::Skipped;
                 continue;
             };

@@ -167,7 +167,7 @@ impl Target {
         }
     }
 
-    /// Sends members the entries that they lack, and then moves queued writes into the log.
+    /// Sends members the entries that they lack, and then moves queued writes into the log. A demoted member comes last.
     pub(super) fn log_queued_writes(&mut self, env: &mut TargetEnv, turn: Turn) -> TurnOutcome {
         self.limit_first_burst(env);
         let now = env.context.now;
@@ -181,7 +181,7 @@ impl Target {
         // An epoch serves nothing until its members have the whole log.
         let resend_class = if self.activation.duration.is_none() { Class::Starved } else { class };
         let mut is_resend_blocked = false;
-        for member in self.members.iter_mut() {
+        for member in self.members.iter_mut().filter(|member| !member.is_demoted) {
             while member.has_unsent_entries(&self.log) {
                 let Some(class) = member.find_room(env.context, resend_class, turn) else {
                     flow.record_refusal(turn, member.get_resource());
@@ -196,6 +196,29 @@ impl Target {
             return TurnOutcome::Blocked;
         }
         self.return_expiring_writes(env);
+        let outcome = self.append_queued_writes(env, class, turn, quantum_end);
+        if outcome == TurnOutcome::Yielded || self.members.get_demoted().is_none() {
+            return outcome;
+        }
+        // The volume may be listed already for its deferred entries, and no credit of the stalled member will return.
+        if outcome == TurnOutcome::Blocked && turn == Turn::Unscheduled {
+            env.context.credits.request_schedule(Direction::Write);
+        }
+        match self.send_deferred_entries(env, class, turn, quantum_end) {
+            TurnOutcome::Finished => outcome,
+            deferred_outcome => deferred_outcome,
+        }
+    }
+
+    /// Logs queued writes while the members have credit, until the volume's usage is `quantum_end`.
+    fn append_queued_writes(
+        &mut self,
+        env: &mut TargetEnv,
+        class: Class,
+        turn: Turn,
+        quantum_end: u64,
+    ) -> TurnOutcome {
+        let now = env.context.now;
         while !self.queues.writes.is_merging
             && !self.log.is_full(&env.context.config)
             && (self.log.count_unacknowledged() < self.max_log_depth
@@ -237,7 +260,7 @@ impl Target {
                     continue;
                 }
                 let window = env.context.credits.get_window(member.get_resource());
-                if window.find_room(class, turn).is_none() {
+                if !member.is_demoted && window.find_room(class, turn).is_none() {
                     self.flows[Direction::Write as usize].record_refusal(turn, member.get_resource());
                     if turn != Turn::Unscheduled {
                         window.mark_saturated(now);
@@ -254,7 +277,11 @@ impl Target {
             // A write counts when its last part is logged, so the volume keeps its turn until then.
             self.queues.writes.unfinished_write_bytes += write.data.as_ref().map_or(0, Bytes::len);
             if write.is_last_part {
-                flow.usage.add_request(now, std::mem::take(&mut self.queues.writes.unfinished_write_bytes));
+                let length_bytes = std::mem::take(&mut self.queues.writes.unfinished_write_bytes);
+                // Otherwise it counts when the demoted member gets it, or the volume would lose its share of that member.
+                if self.members.get_demoted().is_none() {
+                    flow.usage.add_request(now, length_bytes);
+                }
             }
             let operation = match write.data {
                 Some(data) => Operation::Write { first_block: blocks.start, data },
@@ -294,7 +321,7 @@ impl Target {
         }
     }
 
-    /// Logs `operation` and sends it. The caller has checked the credit of the awaited members.
+    /// Logs `operation` and sends it. The caller has checked the credit of the members that requests wait for.
     pub(super) fn append(
         &mut self,
         env: &mut TargetEnv,
@@ -302,7 +329,7 @@ impl Target {
         class: Class,
     ) -> SequenceNumber {
         let position = self.log.append(self.record.epoch, operation);
-        for member in self.members.iter_mut().filter(|member| member.is_streaming()) {
+        for member in self.members.iter_mut().filter(|member| member.is_streaming() && !member.is_demoted) {
             // Nothing slows the volume down for a member that is not awaited, so it has to keep up.
             if !member.is_awaited() && env.context.credits.get_window(member.get_resource()).is_overflowing {
                 member.close(env, self.log.committed.sequence);

@@ -277,28 +277,38 @@ fn every_promise_holds_with_demotion_under_random_faults() {
     });
 }
 
-/// Returns the longest request of six busy volumes, all of which have a replica behind the slow link of node 2.
-fn measure_latency_beside_slow_link(allows_demotion: bool) -> Result<Duration, voldrain_sim::Failure> {
-    let mut world =
-        World::new(Settings { allows_demotion, min_window_bytes: Some(8 << 10), ..create_settings(0) });
+/// Returns the longest request and the request count of six busy volumes, all of which have a replica behind the slow link
+/// of node 2.
+fn measure_volumes_beside_slow_link(
+    settings: Settings,
+    depth: usize,
+    block_count: u32,
+) -> Result<(Duration, u64), voldrain_sim::Failure> {
+    let mut world = World::new(settings);
     world
         .create_volumes(&Vec::from_iter((0..6).map(|index| create_shape(&[index % 2, 1 - index % 2, 2]))))?;
     world.run_for(seconds(3))?;
     for (node, bytes_per_second) in [(0, 8 << 20), (1, 8 << 20), (2, 1 << 20)] {
         world.set_link_bandwidth(node, bytes_per_second);
     }
-    world.set_deep_writes(0, &Vec::from_iter(0..6), 4, 1);
+    world.set_deep_writes(0, &Vec::from_iter(0..6), depth, block_count);
     world.run_for(seconds(10))?;
     world.set_deep_writes(0, &[], 0, 0);
     world.wait_for_idle_hosts()?;
-    Ok(world.take_max_latency())
+    Ok((world.take_max_latency(), world.get_coverage().request_count))
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "demotion has lengthened the pause")]
 fn demotion_does_not_lengthen_the_pause_beside_a_saturated_link() {
-    let [without, with] =
-        [false, true].map(|allows_demotion| measure_latency_beside_slow_link(allows_demotion).unwrap());
-    assert!(with < 2 * without, "demotion has lengthened the pause from {without:?} to {with:?}");
+    let loads = [(4, 1, Some(8 << 10)), (32, 1, None), (4, 8, None)];
+    loads.into_par_iter().for_each(|load @ (depth, block_count, min_window_bytes)| {
+        let [without, with] = [false, true].map(|allows_demotion| {
+            let settings = Settings { allows_demotion, min_window_bytes, ..create_settings(0) };
+            measure_volumes_beside_slow_link(settings, depth, block_count).unwrap()
+        });
+        assert!(
+            with.0 < 2 * without.0 && with.1 * 100 >= without.1 * 95,
+            "demotion has turned the longest request and the request count {without:?} into {with:?} for {load:?}"
+        );
+    });
 }
