@@ -56,3 +56,8 @@ member's entries need no credit, so the volumes run at the speed of the other me
 
 Each figure is one seed. The first guess, a shorter grant, was wrong: a burst fills the window within milliseconds, and a longer queue delays the reply that would end it. The last rule is the direction, and is not built.
 It probably needs a limit on each window's bytes without credit as well, derived from that window's recent throughput. Demotion stays off by default until then.
+
+## On against off on noisy machines
+
+**Question.** With a lag that grows only during a stall, are the pauses and the throughput of 20 noisy machines at least as good with demotion as without it, at a carried load, in
+overload and on a congested network? One machine cannot answer it, because its nodes stall together.

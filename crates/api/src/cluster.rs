@@ -48,8 +48,11 @@ pub struct Counters {
     /// Replica moves started.
     #[serde(default)]
     pub replica_move_count: u64,
-    /// Delta replicas added.
+    /// Delta replicas added for `min_copies`.
     pub delta_count: u64,
+    /// Delta replicas added beyond `min_copies`, for demotion.
+    #[serde(default)]
+    pub standing_delta_count: u64,
     /// The sum over the nodes' current processes.
     pub single_copy_write_count: u64,
     /// The sum over the nodes' current processes.

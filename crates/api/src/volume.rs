@@ -175,7 +175,8 @@ pub struct VolumeSpec {
     /// The most bytes read and written a second. 0 removes the limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_bandwidth: Option<Size>,
-    /// Whether writes may be acknowledged without one late replica. Default: false, or the existing volume's value.
+    /// Whether writes may be acknowledged without one late replica. Default: true once all nodes support it, or the
+    /// existing volume's value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub demotion: Option<bool>,
     #[serde(default, skip_serializing_if = "Schedules::is_empty")]

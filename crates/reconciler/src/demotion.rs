@@ -1,11 +1,14 @@
 //! Lets a target acknowledge writes without one late member. A grant changes only `state/lagging.rs`, never the store.
 
 use voldrain_types::quorum::has_spare_member;
-use voldrain_types::{DemotionVerdict, LagReport, Member, NodeId, VolumeId};
+use voldrain_types::{DemotionVerdict, Feature, LagReport, Member, NodeId, VolumeId};
 
 use crate::RecordKey;
 use crate::redundancy::is_member_leaving;
-use crate::state::{ClusterState, Priority, Volume};
+use crate::state::{ClusterState, MoveReason, MoveStage, Priority, Volume};
+
+/// Each costs two writes to the store.
+const DEFAULT_SETTINGS_PER_STEP: usize = 32;
 
 /// Records the `reports` of the targets on `node`, and returns the verdicts on their requests.
 pub fn handle_lag_reports(
@@ -33,7 +36,9 @@ fn can_grant(cluster: &ClusterState, volume: &Volume, report: &LagReport, node: 
         !cluster.is_disk_lost(member) && !cluster.nodes[&member.node].observed.is_shutdown_permitted
     };
     // The drop or the retirement of another member needs this one in sync, and a switchover is faster with it.
-    let is_needed_in_sync = volume.get_move().is_some_and(|planned| planned.destination == node)
+    // A move stays prepared only while it cannot switch over.
+    let is_needed_in_sync = (volume.get_move())
+        .is_some_and(|planned| planned.destination == node || planned.stage == MoveStage::Prepared)
         || record
             .iter_required_members()
             .any(|member| member.node != node && is_member_leaving(cluster, volume, member));
@@ -43,15 +48,53 @@ fn can_grant(cluster: &ClusterState, volume: &Volume, report: &LagReport, node: 
         && !is_needed_in_sync
 }
 
+/// Whether the volume's planned move waits for a readmission. A new target has no grant, so its first write would wait for
+/// the whole backlog of the lagging member.
+pub fn delays_switchover(volume: &Volume) -> bool {
+    let is_urgent = volume.get_move().is_some_and(|planned| {
+        matches!(planned.reason, MoveReason::DegradedLink | MoveReason::DegradedNode | MoveReason::HostPath)
+    });
+    !is_urgent && volume.get_quorum().iter_lagging_members().any(|member| volume.is_member_ready(member))
+}
+
+fn write_setting(cluster: &mut ClusterState, id: VolumeId, priority: Priority, is_allowed: bool) {
+    let is_change = cluster.volumes[&id].stored.is_demotion_requested() != is_allowed;
+    cluster.update_volume_intent(id, priority, |stored| {
+        stored.has_demotion_setting = true;
+        stored.is_demotion_pending = is_allowed && !stored.record.allows_demotion;
+    });
+    if is_change {
+        cluster.update_volume(id, priority, |record| record.allows_demotion = false);
+    }
+}
+
 /// Applies a volume's `demotion` setting. The caller has required `Feature::Demotion`.
 pub fn set_demotion(cluster: &mut ClusterState, actor: &str, id: VolumeId, is_allowed: bool) {
-    if cluster.volumes[&id].stored.is_demotion_requested() == is_allowed {
+    if cluster.volumes[&id].stored.get_demotion_setting() == Some(is_allowed) {
         return;
     }
-    cluster.update_volume_intent(id, Priority::Command, |stored| stored.is_demotion_pending = is_allowed);
-    cluster.update_volume(id, Priority::Command, |record| record.allows_demotion = false);
+    write_setting(cluster, id, Priority::Command, is_allowed);
     let message = if is_allowed { "demotion is allowed" } else { "demotion is disallowed" };
     cluster.log_event("demotion", Some(actor), None, Some(id), message.to_owned());
+}
+
+/// Allows demotion for the next volumes without a setting, once the cluster is upgraded.
+pub fn apply_default_setting(cluster: &mut ClusterState) {
+    if cluster.work.volumes_without_demotion_setting.is_empty()
+        || cluster.record.common_feature_level < Feature::Demotion.get_level()
+        || cluster.require_feature(Feature::Demotion).is_err()
+    {
+        return;
+    }
+    for _ in 0..DEFAULT_SETTINGS_PER_STEP {
+        let Some(id) = cluster.work.volumes_without_demotion_setting.pop_first() else { return };
+        // An unconfirmed volume is listed again by the pass that confirms it.
+        if cluster.volumes.get(&id).is_some_and(|volume| !volume.stored.has_demotion_setting)
+            && !cluster.is_unconfirmed(id)
+        {
+            write_setting(cluster, id, Priority::Planned, true);
+        }
+    }
 }
 
 pub fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
@@ -63,6 +106,9 @@ pub fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
         cluster.update_volume(id, Priority::Planned, |record| record.lagging_nodes.clear());
     }
     let volume = &cluster.volumes[&id];
+    if !volume.stored.has_demotion_setting {
+        cluster.work.volumes_without_demotion_setting.insert(id);
+    }
     if !volume.stored.is_demotion_pending {
         return;
     }

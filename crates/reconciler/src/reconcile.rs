@@ -184,6 +184,7 @@ impl Reconciler {
     }
 
     fn start_background_work(&mut self) {
+        crate::demotion::apply_default_setting(&mut self.cluster);
         self.upgrade_groups.advance(&mut self.cluster);
         self.background_moves.advance(&mut self.cluster);
         for id in self

@@ -266,6 +266,8 @@ pub struct StoredVolume {
     pub has_strong_checksums: bool,
     /// `VolumeRecord::allows_demotion` is set once the witnesses have saved this.
     pub is_demotion_pending: bool,
+    /// Demotion has been allowed or disallowed. Otherwise it is allowed once all nodes support it.
+    pub has_demotion_setting: bool,
     /// What it was created from, as the request named it.
     pub source: Option<voldrain_api::VolumeSource>,
     /// It was deleted, and remains only for its snapshots and clones.
@@ -317,6 +319,7 @@ impl StoredVolume {
             verified_at_ms: 0,
             has_strong_checksums: false,
             is_demotion_pending: false,
+            has_demotion_setting: true,
             source: None,
             is_kept_for_snapshots: false,
             mismatched_block_count: 0,
@@ -334,6 +337,10 @@ impl StoredVolume {
 
     pub(crate) fn is_demotion_requested(&self) -> bool {
         self.record.allows_demotion || self.is_demotion_pending
+    }
+
+    pub(crate) fn get_demotion_setting(&self) -> Option<bool> {
+        self.has_demotion_setting.then(|| self.is_demotion_requested())
     }
 
     /// Replaces the record, and updates the history with what changed.

@@ -39,7 +39,7 @@ impl VolumeShape {
             replica_nodes: get_node_names(&self.replica_nodes),
             target_node: self.replica_nodes.first().copied().map(get_node_name),
             min_copies: self.min_copies,
-            demotion: settings.allows_demotion.then_some(true),
+            demotion: Some(settings.allows_demotion),
             source: None,
             snapshot_space: None,
             max_iops: None,

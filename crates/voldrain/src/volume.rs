@@ -213,9 +213,9 @@ pub struct SpecArguments {
     shared: bool,
     #[command(flatten)]
     limits: LimitArguments,
-    /// Let writes be acknowledged without one late replica
-    #[arg(long)]
-    demotion: bool,
+    /// Whether writes may be acknowledged without one late replica [default: true]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    demotion: Option<bool>,
     /// The identity that may use it besides the admins, such as volumes/billing [default: the caller]
     #[arg(long, value_name = "IDENTITY")]
     owner: Option<String>,
@@ -244,7 +244,7 @@ impl From<SpecArguments> for VolumeSpec {
             min_copies: arguments.min_copies,
             logical_block_size: arguments.logical_block_size,
             shared: arguments.shared.then_some(true),
-            demotion: arguments.demotion.then_some(true),
+            demotion: arguments.demotion,
             max_iops: arguments.limits.max_iops,
             max_bandwidth: arguments.limits.max_bandwidth,
             hosts: arguments.hosts,

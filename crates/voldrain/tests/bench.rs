@@ -188,10 +188,10 @@ fn a_pause_that_has_not_ended_is_reported_and_so_are_the_unread_blocks() {
 }
 
 #[test]
-fn the_volumes_have_demotion_only_with_the_option() {
+fn the_volumes_have_demotion_unless_the_option_disallows_it() {
     let directory = TempDir::new().unwrap();
     let cluster = start_cluster(&directory.path().join("cluster"), 4);
-    for (option, expected_count) in [("", 0), ("--demotion", 40)] {
+    for (option, expected_count) in [("--demotion=false", 0), ("", 40)] {
         let flags =
             format!("{SMALL_CYCLE} --scenario soak --duration 1h --config cluster/config.toml {option}");
         let benchmark = start_until_logged(directory.path(), &flags, "measuring");

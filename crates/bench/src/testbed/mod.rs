@@ -72,9 +72,9 @@ pub struct ClusterOptions {
     #[arg(long, help_heading = "Load generators")]
     pub authenticate_hosts: bool,
 
-    /// Create the volumes with demotion, so that requests complete without one late replica
-    #[arg(long, help_heading = None)]
-    pub demotion: bool,
+    /// Whether the volumes allow demotion, so that requests complete without one late replica [default: the cluster's]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", help_heading = None)]
+    pub demotion: Option<bool>,
 
     /// A line for each node's configuration file
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
@@ -155,8 +155,8 @@ pub struct Testbed {
     pub local: Option<LocalCluster>,
     /// The secret of every host of this run.
     pub host_secret: Option<String>,
-    /// Whether the volumes of this run are created with demotion.
-    has_demotion: bool,
+    /// The setting with which the volumes of this run are created.
+    demotion: Option<bool>,
     /// Begins the name of every volume, host and label of this run.
     prefix: String,
     /// The nodes that this run has taken down and not yet brought back.
@@ -312,7 +312,7 @@ impl Testbed {
             machine,
             local,
             host_secret,
-            has_demotion: options.demotion,
+            demotion: options.demotion,
             prefix,
             absent_nodes,
             stopped_nodes,

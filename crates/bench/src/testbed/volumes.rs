@@ -55,7 +55,7 @@ impl Testbed {
             replica_nodes: nodes,
             hosts: vec![format!("nqn.2026-01.io.voldrain:{prefix}-host-{host_index}")],
             // Release 0.4.0 refuses the key, so false is omitted.
-            demotion: self.has_demotion.then_some(true),
+            demotion: self.demotion,
             ..VolumeSpec::default()
         };
         let volumes: Vec<_> = placements.into_iter().enumerate().map(create_spec).collect();

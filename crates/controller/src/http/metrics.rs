@@ -123,7 +123,8 @@ impl ClusterMetrics {
             ("failovers", "Unplanned changes of epoch.", counters.failover_count),
             ("rebuilds", "Full replicas added to existing volumes.", counters.rebuild_count),
             ("replica_moves", "Replica moves started.", counters.replica_move_count),
-            ("delta_replicas_added", "Delta replicas added.", counters.delta_count),
+            ("delta_replicas_added", "Delta replicas added for min_copies.", counters.delta_count),
+            ("standing_deltas_added", "Delta replicas added beyond min_copies.", counters.standing_delta_count),
         ] {
             writer.write_counter(name, help, value)?;
         }

@@ -130,7 +130,7 @@ fn is_attached(cluster: &ClusterState, id: VolumeId, nqn: &str) -> bool {
 
 fn has_settings(stored: &StoredVolume, spec: &VolumeSpec) -> bool {
     let record = &stored.record;
-    spec.demotion.is_none_or(|demotion| demotion == stored.is_demotion_requested())
+    spec.demotion.is_none_or(|demotion| stored.get_demotion_setting() == Some(demotion))
         && spec.shared.is_none_or(|is_shared| is_shared == record.is_shared)
         && merge_rate_limits(record.rate_limits, spec) == record.rate_limits
         && has_ownership(stored, spec)
@@ -363,6 +363,7 @@ fn create_volume(
         location.build_member(cluster.allocate_replica_id(), Role::InSync, MemberKind::Full)
     };
     let members = locations.iter().map(create_member).collect();
+    let demotion = spec.demotion.or_else(|| cluster.require_feature(Feature::Demotion).ok().map(|()| true));
     let record = VolumeRecord {
         id,
         name: spec.name.clone(),
@@ -380,9 +381,9 @@ fn create_volume(
         attachments: Vec::new(),
         lifecycle: Lifecycle::Creating,
         deferrable_replica: None,
+        allows_demotion: demotion.unwrap_or(false),
         fill: None,
         snapshot_use: Default::default(),
-        allows_demotion: spec.demotion.unwrap_or(false),
         lagging_nodes: Vec::new(),
         is_size_withheld: false,
         is_size_withheld_by_standbys: false,
@@ -396,7 +397,8 @@ fn create_volume(
     cluster.insert_volume(record, Priority::Command);
     let time_ms = cluster.get_unix_time_ms();
     cluster.update_volume_intent(id, Priority::Command, |stored| {
-        (stored.verified_at_ms, stored.has_strong_checksums) = (time_ms, true)
+        (stored.verified_at_ms, stored.has_strong_checksums) = (time_ms, true);
+        stored.has_demotion_setting = demotion.is_some();
     });
     cluster.update_volume_intent(id, Priority::Command, |stored| {
         stored.owner = spec.owner.clone().or_else(|| Some(actor.to_owned()))

@@ -153,7 +153,8 @@ impl DiskLoss {
             };
             cluster.is_target_running(volume)
                 && volume.get_epoch_status().is_some_and(|status| status.phase == TargetPhase::Unverified)
-                && cluster.count_proven_copies(volume, is_kept) >= volume.get_record().min_copies.into()
+                // Any member may lag after a power loss. `find_risk` still requires a copy of each write.
+                && cluster.count_proven_members(volume, is_kept) >= volume.get_record().min_copies.into()
         };
         self.iter_volumes(cluster).all(|volume| serves_elsewhere(volume) || awaits_comparison(volume))
             && self.find_risk(cluster).is_none()

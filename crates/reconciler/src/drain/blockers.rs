@@ -1,7 +1,7 @@
 //! Finds what keeps each volume on a draining node. Views put these causes into words.
 
 use voldrain_api::VolumeHealth;
-use voldrain_types::{HostId, Member, NodeId, Role, TargetPhase, VolumeId};
+use voldrain_types::{HostId, Member, MemberHealth, NodeId, Role, TargetPhase, VolumeId};
 
 use crate::disks::evacuation::find_disk_evacuation_blocker;
 use crate::lost_members::is_member_lost;
@@ -112,7 +112,8 @@ fn find_blocker_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> 
         return Some(BlockerCause::VolumeUnavailable);
     }
     if volume.is_move_in_progress() {
-        return None;
+        let is_lasting = volume.get_lasting_quorum(cluster.now).iter_lagging_members().next().is_some();
+        return (is_lasting && crate::demotion::delays_switchover(volume)).then_some(BlockerCause::Pending);
     }
     let is_target_draining = cluster.nodes[&record.target_node].is_draining();
     let move_blocker = is_target_draining.then(|| find_move_blocker(cluster, volume, |_| false)).flatten();
@@ -194,6 +195,8 @@ fn find_stall_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> Op
                 || is_catching_up(cluster, volume, member))
             && cluster.nodes[&member.node].is_healthy()
             && !is_failing(cluster, volume, member.node)
+            // Its drop may wait for the budget of reactions.
+            && !(member.role == Role::Syncing && matches!(volume.get_member_health(member), MemberHealth::Failed(_)))
             && !volume.find_replica_status(member).is_some_and(|status| status.has_no_source())
     };
     let mut failed_nodes = volume.observed.member_failures.iter().map(|&(failed, _)| failed);

@@ -6,6 +6,7 @@ use voldrain_api::VolumeHealth;
 use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
 
 use super::blockers::{BlockerCause, find_move_blocker};
+use crate::membership::can_backfill;
 use crate::moves::destinations::list_destinations;
 use crate::moves::planning::plan_destinations;
 use crate::placement::{Reservations, build_placement, find_best_node};
@@ -73,6 +74,12 @@ pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bo
             } else if let Some(node) = add_member(&mut members, Role::InSync, MemberKind::Full) {
                 candidates.push((id, [node].into_iter().collect()));
                 forecast.copies.push(id);
+            } else if let Some(delta) = members.iter_mut().find(|member| {
+                !wave.contains(&member.node) && can_backfill(cluster, member, record.size_bytes)
+            }) {
+                (delta.role, delta.kind) = (Role::InSync, MemberKind::Full);
+                candidates.push((id, [delta.node].into_iter().collect()));
+                forecast.copies.push(id);
             } else {
                 cause = Some(BlockerCause::NoDestination);
             }
@@ -82,9 +89,17 @@ pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bo
         let delta_count = count_missing_deltas(volume, &members, is_leaving);
         // Every drain is followed by a stop sooner or later, so deltas are listed in any case.
         if delta_count > 0 && cause.is_none() {
-            if (0..delta_count)
-                .all(|_| add_member(&mut members, Role::Syncing, MemberKind::Delta { start: None }).is_some())
-            {
+            // A stale delta rejoins if no node is free for a new one.
+            let mut stale_deltas = record.members.iter().filter(|member| {
+                member.role == Role::Stale
+                    && member.get_delta_start().is_some()
+                    && !is_leaving(member)
+                    && cluster.nodes[&member.node].is_schedulable()
+            });
+            if (0..delta_count).all(|_| {
+                add_member(&mut members, Role::Syncing, MemberKind::Delta { start: None }).is_some()
+                    || stale_deltas.next().is_some()
+            }) {
                 forecast.deltas.push(id);
             } else if should_retire {
                 cause = Some(BlockerCause::NoDeltaNode);

@@ -42,16 +42,20 @@ pub fn add_new_members(cluster: &mut ClusterState, id: VolumeId, change: &mut Ch
     cluster.set_placement_failure(id, PlacementFailure { for_replica, for_delta });
 }
 
+/// Whether `member` is a required delta whose node can hold a full replica of `size_bytes`.
+pub fn can_backfill(cluster: &ClusterState, member: &Member, size_bytes: u64) -> bool {
+    let needed_bytes = if member.is_backfilling() { 0 } else { size_bytes };
+    member.role == Role::Delta
+        && Reservations::default().is_eligible(&cluster.nodes[&member.node], member.disk, needed_bytes)
+}
+
 /// Turns a required delta into the new full replica, because a node holds only one member of a
 /// volume. Returns false if no delta is on an eligible node.
 fn backfill_delta(cluster: &mut ClusterState, id: VolumeId, members: &mut [Member], reason: &str) -> bool {
     let size_bytes = cluster.volumes[&id].get_record().size_bytes;
-    let is_eligible = |member: &&mut Member| {
-        let needed_bytes = if member.is_backfilling() { 0 } else { size_bytes };
-        member.role == Role::Delta
-            && Reservations::default().is_eligible(&cluster.nodes[&member.node], member.disk, needed_bytes)
+    let Some(member) = members.iter_mut().find(|member| can_backfill(cluster, member, size_bytes)) else {
+        return false;
     };
-    let Some(member) = members.iter_mut().find(is_eligible) else { return false };
     if let MemberKind::Delta { start: Some(start) } = member.kind {
         member.kind = MemberKind::BackfillingDelta { start };
         cluster.counters.rebuild_count += 1;

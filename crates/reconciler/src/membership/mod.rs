@@ -11,6 +11,7 @@ use voldrain_types::{Attachment, FailureReason, Member, MemberHealth, Role, Targ
 
 use self::additions::add_new_members;
 pub(crate) use self::additions::add_restore_member;
+pub(crate) use self::additions::can_backfill;
 pub(crate) use self::decision::iter_path_holders;
 use self::decision::{Change, decide_change};
 use self::resyncs::ResyncScheduler;

@@ -79,7 +79,7 @@ pub(super) fn add_standing_delta(cluster: &mut ClusterState, id: VolumeId, membe
     match location.filter(|location| !placement.avoided_nodes.contains(&location.node)) {
         Some(location) => {
             members.push(location.build_member(cluster.allocate_replica_id(), Role::Syncing, kind));
-            cluster.counters.delta_count += 1;
+            cluster.counters.standing_delta_count += 1;
         }
         None => postpone_standing_delta(cluster, id),
     }

@@ -40,7 +40,8 @@ impl Moves {
             let (record, destination) = (volume.get_record(), planned.destination);
             let is_switchable = volume.get_current_status().is_some()
                 && is_destination_eligible(cluster, volume, planned)
-                && record.find_member(destination).is_some_and(|member| volume.is_member_ready(member));
+                && record.find_member(destination).is_some_and(|member| volume.is_member_ready(member))
+                && !crate::demotion::delays_switchover(volume);
             if !is_switchable {
                 // The volume's next report queues it again.
                 cluster.set_move_stage(id, MoveStage::Prepared, None);

@@ -75,10 +75,17 @@ impl ClusterState {
             && !volume.find_replica_status(member).is_some_and(|status| status.is_trusted())
     }
 
+    /// Like `count_proven_copies`, as if no member lagged.
+    pub fn count_proven_members(&self, volume: &Volume, is_kept: impl Fn(&Member) -> bool) -> usize {
+        count_write_copies(&volume.stored, |member| {
+            is_kept(member) && self.find_copy_defect(volume, member).is_none()
+        })
+    }
+
     /// Returns the smallest number of proven copies that any acknowledged write has on the members that `is_kept`.
     pub fn count_proven_copies(&self, volume: &Volume, is_kept: impl Fn(&Member) -> bool) -> usize {
         let is_proven = |member: &Member| is_kept(member) && self.find_copy_defect(volume, member).is_none();
-        let (count, quorum) = (count_write_copies(&volume.stored, is_proven), volume.get_quorum());
+        let (count, quorum) = (self.count_proven_members(volume, &is_kept), volume.get_quorum());
         if !quorum.iter_lagging_members().any(is_proven) {
             return count;
         }

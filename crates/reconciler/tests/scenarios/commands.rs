@@ -267,11 +267,12 @@ fn rebuild_that_only_a_delta_node_could_take_names_that_node() {
     model.create_volume(&[0, 1, 2]);
     (1..3).for_each(|index| model.kill_node(index));
     model.wait_until("the delta is required", |model| model.get_role(3) == Some(Role::Delta));
+    model.is_copying_stalled = true;
     model.execute(Command::RemoveNode { node: get_name(1), force: true }).unwrap();
     model.wait_until("the volume names the delta's node", |model| {
         model.get_volume().message.is_some_and(|message| message.contains("the delta on node-3"))
     });
-    // A second full replica makes the delta obsolete, which frees its node for the rebuild.
+    model.resume_copying();
     model.start_node(2);
     model.wait_until_healthy();
     assert_eq!(model.get_role(3), Some(Role::InSync));

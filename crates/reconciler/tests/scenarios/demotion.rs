@@ -9,6 +9,7 @@ use voldrain_types::{LagReport, MIN_FEATURE_LEVEL, NodeId, VolumeId, VolumeRecor
 
 use crate::model::Model;
 use crate::operator::*;
+use crate::proven_copies::build_empty_disk;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -170,6 +171,36 @@ fn retirement_waits_for_the_readmission_and_allows_no_further_grant() {
 }
 
 #[test]
+fn planned_switchover_waits_for_the_readmission_and_allows_no_further_grant() {
+    let mut model = create_cluster(3);
+    assert!(model.request_demotion(2));
+    model.drain(&[0], "patch", false);
+    model.run_for(2 * SECOND);
+    assert_eq!(model.read_stored_record().target_node, get_node_id(0));
+    assert_eq!(model.list_blocker_reasons(0), ["pending"]);
+    assert!(!model.request_demotion(2));
+    model.readmit_member();
+    model.run_for(SECOND);
+    assert_ne!(model.read_stored_record().target_node, get_node_id(0));
+}
+
+#[test]
+fn empty_ephemeral_disk_is_accepted_after_a_power_loss_beside_a_lagging_member() {
+    let mut model = Model::new(3, 3);
+    model.nodes[1].has_ephemeral_disks = true;
+    model.add_disk(1);
+    model.create_volume(&[0, 1, 2]);
+    assert!(model.request_demotion(2));
+    (0..3).for_each(|index| model.kill_node(index));
+    model.run_for(40 * SECOND);
+    model.restart_node_with(1, |node| node.additional_disks[0].claim = Some(build_empty_disk(1)));
+    [0, 2].into_iter().for_each(|index| model.start_node(index));
+    model.wait_until("the disk is accepted", |model| {
+        model.events.iter().any(|event| event.kind == "disk-replaced")
+    });
+}
+
+#[test]
 fn ok_to_stop_ignores_a_demotion_of_under_a_second() {
     let mut model = create_cluster(3);
     assert!(model.request_demotion(2));
@@ -215,20 +246,53 @@ fn disallowed_demotion_keeps_the_lagging_member_in_the_record_until_its_readmiss
     assert!(!model.request_demotion(2));
 }
 
+/// Returns three nodes, of which node 2 runs release 0.4.0, and a volume without a setting for demotion.
+fn create_cluster_before_upgrade() -> Model {
+    let mut model = Model::new(3, 3);
+    model.restart_node_with(2, |node| node.feature_level = Some(MIN_FEATURE_LEVEL));
+    model.run_for(SECOND);
+    model.create_volumes(vec![api::VolumeSpec { demotion: None, ..build_spec("volume", &[0, 1, 2]) }]);
+    model
+}
+
+impl Model {
+    fn finish_upgrade(&mut self) {
+        self.restart_node_with(2, |node| node.feature_level = None);
+        self.wait_until_healthy();
+        self.run_for(SECOND);
+    }
+}
+
+#[test]
+fn new_volume_allows_demotion_by_default() {
+    let mut model = Model::new(3, 3);
+    model.create_volumes(vec![api::VolumeSpec { demotion: None, ..build_spec("volume", &[0, 1, 2]) }]);
+    assert!(model.request_demotion(2));
+    assert!(model.store.values().any(|bytes| bytes[0] == 4), "release 0.4.0 could lead");
+}
+
 #[test]
 fn demotion_is_allowed_only_once_every_node_is_upgraded() {
-    let mut model = Model::new(3, 3);
-    model.create_volume(&[0, 1, 2]);
-    model.restart_node_with(2, |node| node.feature_level = Some(MIN_FEATURE_LEVEL));
+    let mut model = create_cluster_before_upgrade();
     let error = model.execute(build_set_demotion(true)).unwrap_err();
     assert!(error.message.contains("upgrade voldrain on node-2"), "{error}");
-    model.restart_node_with(2, |node| node.feature_level = None);
-    model.wait_until_healthy();
+    model.run_for(SECOND);
+    assert!(!model.request_demotion(2));
+    assert!(model.store.values().all(|bytes| bytes[0] < 4), "release 0.4.0 could not lead");
+    model.finish_upgrade();
+    assert!(model.request_demotion(2));
+    assert!(model.store.values().any(|bytes| bytes[0] == 4), "release 0.4.0 could lead");
+}
+
+#[test]
+fn demotion_that_is_disallowed_before_the_upgrade_stays_so() {
+    let mut model = create_cluster_before_upgrade();
+    model.execute(build_set_demotion(false)).unwrap();
+    model.finish_upgrade();
     assert!(!model.request_demotion(2));
     model.execute(build_set_demotion(true)).unwrap();
     model.run_for(SECOND);
     assert!(model.request_demotion(2));
-    assert!(model.store.values().any(|bytes| bytes[0] == 4), "release 0.4.0 could lead");
 }
 
 #[test]

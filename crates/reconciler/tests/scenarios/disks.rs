@@ -208,7 +208,7 @@ fn node_of_release_0_1_0_is_admitted_with_its_data_and_not_with_an_empty_disk() 
 fn disk_with_the_writes_between_a_stale_replica_and_a_delta_needs_consent() {
     for (lost_index, expected) in [(1, Ok(ReplacementOutcome::DeclaredLost)), (2, Err(ErrorKind::Unsafe))] {
         let mut model = Model::new(4, 4);
-        model.create_volume(&[0, 1, 2]);
+        model.create_volume_without_demotion(&[0, 1, 2]);
         for index in [1, 2] {
             model.drain(&[index], "patch", true);
             model.wait_for_state(&[index], api::NodeState::Retired);

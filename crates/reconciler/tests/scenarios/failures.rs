@@ -240,7 +240,7 @@ fn destination_that_restarts_during_a_move_leaves_one_working_target() {
 fn replicas_of_a_long_absent_node_are_rebuilt_elsewhere() {
     let mut model =
         Model::with_config(4, 4, Config { rebuild_after: Duration::from_secs(20), ..Config::default() });
-    model.create_volume(&[0, 1, 2]);
+    model.create_volume_without_demotion(&[0, 1, 2]);
     model.is_copying_stalled = true;
     model.kill_node(2);
     let elapsed = model.wait_until("the rebuild starts", |model| model.get_role(3).is_some());

@@ -661,10 +661,15 @@ impl Model {
                 replica: member.replica,
                 health: get_health(member),
                 is_provisional: member.role == Role::Syncing && get_health(member) == MemberHealth::Ready,
-                delta_coverage: (!member.is_full()).then_some(DeltaCoverage::After(Position {
-                    epoch: record.epoch,
-                    sequence: SequenceNumber(1),
-                })),
+                delta_coverage: (!member.is_full()).then_some(
+                    match member.is_backfilling() && !self.is_copying_stalled {
+                        true => DeltaCoverage::All,
+                        false => DeltaCoverage::After(Position {
+                            epoch: record.epoch,
+                            sequence: SequenceNumber(1),
+                        }),
+                    },
+                ),
             });
         let previous = target.reported.get(&record.id).filter(|status| status.epoch == record.epoch);
         let is_serving = previous.is_some_and(|status| status.phase == TargetPhase::Serving)

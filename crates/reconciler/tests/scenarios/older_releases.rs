@@ -74,7 +74,7 @@ fn node_of_a_release_before_0_4_0_is_refused_with_the_upgrade_step() {
 #[test]
 fn daemons_of_release_0_4_0_are_refused_only_once_a_newer_feature_is_required() {
     let mut model = Model::new(3, 3);
-    model.create_volume(&[0, 1, 2]);
+    model.create_volume_without_demotion(&[0, 1, 2]);
     assert_eq!(find_refusal(&mut model, MIN_FEATURE_LEVEL), None);
     assert_eq!(find_refusal(&mut model, FEATURE_LEVEL), None);
     assert!(can_release_0_4_0_lead(&model));

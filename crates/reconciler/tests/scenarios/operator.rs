@@ -64,6 +64,11 @@ impl Model {
         self.create_volumes(vec![build_spec("volume", nodes)]);
     }
 
+    /// Such a volume gets no standing delta.
+    pub fn create_volume_without_demotion(&mut self, nodes: &[usize]) {
+        self.create_volumes(vec![VolumeSpec { demotion: Some(false), ..build_spec("volume", nodes) }]);
+    }
+
     /// Creates volumes that the controller places, 30 for each host.
     pub fn create_fleet(&mut self, count: usize) {
         let build = |index| VolumeSpec {

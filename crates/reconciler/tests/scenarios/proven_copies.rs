@@ -39,7 +39,7 @@ fn build_disk_deletion(index: usize) -> Command {
     Command::UpdateDisk { node: get_name(index), request }
 }
 
-fn build_empty_disk(index: usize) -> DiskClaim {
+pub fn build_empty_disk(index: usize) -> DiskClaim {
     DiskClaim { id: DiskId(Uuid::from_u128(500 + index as u128)), ..build_disk(index, None) }
 }
 

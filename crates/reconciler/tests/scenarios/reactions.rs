@@ -147,7 +147,7 @@ fn late_disk_gets_no_verdict_while_most_nodes_are_short_of_cpu() {
 fn delta_goes_to_the_node_that_is_not_congested() {
     for quiet_index in 3..6 {
         let mut model = Model::new(6, 6);
-        model.create_volume(&[0, 1, 2]);
+        model.create_volume_without_demotion(&[0, 1, 2]);
         congest_nodes(&mut model, (3..6).filter(|index| *index != quiet_index), Some(ROUND_TRIP));
         model.drain(&[1, 2], "patch", true);
         model.wait_for_state(&[1, 2], NodeState::Retired);

@@ -9,7 +9,7 @@ use crate::operator::*;
 /// Returns a cluster whose volume runs on node 0 and a delta, with nodes 1 and 2 retired.
 fn retire_two_replicas() -> (Model, usize) {
     let mut model = Model::new(6, 6);
-    model.create_volume(&[0, 1, 2]);
+    model.create_volume_without_demotion(&[0, 1, 2]);
     model.drain(&[1, 2], "patch", true);
     model.wait_for_state(&[1, 2], NodeState::Retired);
     let delta = model.find_node_with_role(Role::Delta).unwrap();
@@ -269,7 +269,8 @@ fn least_redundant_volumes_resync_first() {
     model.run_for(Duration::from_secs(1));
     for volume in model.list_volumes() {
         let is_syncing = volume.replicas.iter().any(|replica| replica.role == Role::Syncing);
-        assert_eq!(is_syncing, volume.replicas.iter().any(|replica| replica.is_delta), "{}", volume.name);
+        let in_sync_count = volume.replicas.iter().filter(|replica| replica.role == Role::InSync).count();
+        assert_eq!(is_syncing, in_sync_count == 1, "{}", volume.name);
     }
 }
 

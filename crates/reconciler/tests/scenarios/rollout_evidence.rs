@@ -245,7 +245,7 @@ fn disk_that_was_missing_at_the_start_does_not_hold_the_rollout() {
 fn volume_that_was_catching_up_at_the_start_holds_the_rollout_when_it_gets_worse() {
     for (has_recovered, failed_nodes) in [(true, &[5][..]), (true, &[3, 4, 5]), (false, &[3, 4, 5])] {
         let mut model = Model::new(6, 6);
-        model.create_volume(&[3, 4, 5]);
+        model.create_volume_without_demotion(&[3, 4, 5]);
         model.is_copying_stalled = true;
         model.kill_node(5);
         model.run_for(Duration::from_secs(5));

@@ -39,8 +39,10 @@ fn dry_run_changes_nothing_and_predicts_the_waves_and_deltas() {
             wave.len() == 2 && planned.nodes.iter().all(|name| wave.contains(name)),
             "{wave:?} {planned:?}"
         );
-        let has_delta =
-            |volume: &api::Volume| volume.replicas.iter().any(|replica| replica.role == api::Role::Delta);
+        // One delta of each volume is the standing one.
+        let has_delta = |volume: &api::Volume| {
+            volume.replicas.iter().filter(|replica| replica.role == api::Role::Delta).count() > 1
+        };
         let mut names =
             Vec::from_iter(model.list_volumes().into_iter().filter(has_delta).map(|volume| volume.name));
         let mut expected = planned.delta_volumes.clone();

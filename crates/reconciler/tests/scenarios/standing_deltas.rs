@@ -55,7 +55,7 @@ fn drain_without_retirement_adds_no_delta() {
     let mut model = create_model(5);
     model.drain(&[0], "patch", false);
     model.run_for(Duration::from_secs(10));
-    assert_eq!((model.get_node(0).state, model.get_counters().delta_count), (NodeState::Drained, 0));
+    assert_eq!((model.get_node(0).state, model.get_counters().standing_delta_count), (NodeState::Drained, 0));
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn retirement_waits_only_briefly_for_a_delta_that_never_becomes_ready() {
     let duration = model.wait_for_state(&[1], NodeState::Retired);
     assert!((Duration::from_secs(2)..Duration::from_secs(3)).contains(&duration), "{duration:?}");
     model.run_for(Duration::from_secs(60));
-    assert!(model.get_counters().delta_count <= 3, "{:?}", model.get_counters());
+    assert!(model.get_counters().standing_delta_count <= 3, "{:?}", model.get_counters());
 }
 
 #[test]
@@ -82,11 +82,11 @@ fn delta_follows_the_drop_of_a_failed_replica() {
     model.kill_node(1);
     model.wait_until("the drop", |model| model.get_role(1) == Some(Role::Stale));
     model.run_for(Duration::from_secs(1));
-    assert_eq!(model.get_counters().delta_count, 0);
+    assert_eq!(model.get_counters().standing_delta_count, 0);
     model.wait_until("the delta", |model| model.find_node_with_role(Role::Delta).is_some());
     model.start_node(1);
     model.wait_until_healthy();
-    assert_eq!(model.get_counters().delta_count, 1);
+    assert_eq!(model.get_counters().standing_delta_count, 1);
 }
 
 #[test]

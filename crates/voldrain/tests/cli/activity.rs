@@ -140,6 +140,10 @@ async fn count_waiting_volumes(workspace: &Workspace, cause: &str, node: &str) -
 async fn one_pause_of_a_node_is_recorded_for_its_targets_and_its_replicas() {
     let workspace = Workspace::with_cluster("--nodes 3").await;
     workspace.create_volumes(6).await;
+    // Otherwise only the volumes with their target on the node would wait.
+    for index in 0..6 {
+        workspace.run_ok(&format!("set volume volume-{index} --demotion=false")).await;
+    }
     let _load = start_writers(&list_volumes(&workspace).await, Duration::from_millis(10)).await;
     let cluster = workspace.open_cluster();
     wait_until("the load has started", async || {

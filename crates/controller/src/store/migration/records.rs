@@ -192,6 +192,7 @@ fn convert_volume(volume: v1::StoredVolume, cluster: &v1::ClusterRecord) -> Stor
         verified_at_ms: 0,
         has_strong_checksums: false,
         is_demotion_pending: false,
+        has_demotion_setting: false,
         source: None,
         is_kept_for_snapshots: false,
         mismatched_block_count: 0,

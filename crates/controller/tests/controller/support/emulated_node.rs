@@ -145,8 +145,26 @@ impl NodeState {
                 }
                 _ => continue,
             };
+            let reports = self.build_lag_reports(&update);
+            if !reports.is_empty() {
+                stream.send(NodeMessage::LagReports { reports }).await?;
+            }
             stream.send(NodeMessage::Report(self.apply_update(update))).await?;
         }
+    }
+
+    /// No member of its targets ever lags.
+    fn build_lag_reports(&self, update: &Update) -> Vec<voldrain_types::LagReport> {
+        let records = update.assignments.iter().map(|assignment| &assignment.record);
+        let records = records.filter(|record| record.target_node == self.id && record.allows_demotion);
+        Vec::from_iter(records.map(|record| voldrain_types::LagReport {
+            volume: record.id,
+            epoch: record.epoch,
+            membership_version: record.membership_version,
+            counter: update.revision.0,
+            lagging_nodes: Vec::new(),
+            requested_node: None,
+        }))
     }
 
     fn apply_update(&mut self, update: Update) -> Report {

@@ -17,6 +17,7 @@ define_schema! {
         21 => pending_redundancy: Option<Redundancy>,
         22 => pending_size_bytes: Option<u64>,
         200 => is_demotion_pending: bool,
+        201 => has_demotion_setting: bool,
         23 => verified_at_ms: u64,
         220 => has_strong_checksums: bool,
         221 => source: Option<VolumeSource>,

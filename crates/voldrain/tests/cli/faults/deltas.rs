@@ -1,9 +1,10 @@
 use super::*;
 
 impl Fixture {
-    /// Leaves the volume on `node-0` and a delta, with `node-1` and `node-2` stopped.
+    /// Leaves the volume on `node-0` and a delta, with `node-1` and `node-2` stopped. It has no standing delta.
     async fn with_delta() -> Self {
         let mut fixture = Self::new("--nodes 6").await;
+        fixture.workspace.run_ok("set volume v --demotion=false").await;
         fixture.workspace.run_ok("drain node-1 node-2 --label patch --retire").await;
         fixture.control("kill", "node-1 node-2").await;
         fixture.host.write(0..100).await;
