@@ -88,7 +88,7 @@ impl Contents {
                 | CatalogChange::PutDeferredMap(put)
                 | CatalogChange::PutMapWithSnapshots(put) => {
                     let map = self.maps.entry(id).or_default();
-                    map.owner = put.replica.map_or(Owner::Garbage, Owner::Replica);
+                    map.replace_owner(put.replica.map_or(Owner::Garbage, Owner::Replica));
                     map.containers = put.containers.into_iter().collect();
                 }
                 CatalogChange::PutSnapshotMap(put) => {

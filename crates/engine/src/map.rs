@@ -160,6 +160,19 @@ pub enum Owner {
     Garbage,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotMap {
+    pub id: MapId,
+    /// Whether no group has more than `MAX_OLD_PENDING_REGIONS`.
+    pub has_few_pending_regions: bool,
+}
+
+impl From<MapId> for SnapshotMap {
+    fn from(id: MapId) -> Self {
+        Self { id, has_few_pending_regions: false }
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct BlockMap {
     pub owner: Owner,
@@ -175,9 +188,9 @@ pub struct BlockMap {
     /// The replica's retained snapshots at that time. A later deletion is not durable with the checkpoint.
     pub frozen_snapshots: Vec<SequenceNumber>,
     /// The maps of the replica's snapshots. A snapshot has none until it keeps a version.
-    pub snapshot_maps: BTreeMap<SequenceNumber, MapId>,
-    /// Whether no group of this snapshot map has more than `MAX_OLD_PENDING_REGIONS`.
-    pub has_few_pending_regions: bool,
+    pub snapshot_maps: BTreeMap<SequenceNumber, SnapshotMap>,
+    /// Those of them that may have frozen changes, so that a checkpoint need not visit the others.
+    pub changed_snapshot_maps: BTreeMap<SequenceNumber, MapId>,
     block_count: u64,
     change_count: u64,
 }
@@ -285,8 +298,22 @@ impl BlockMap {
         describe_zero_groups(&groups, stamp)
     }
 
-    pub fn describe_owner(&self) -> Option<CatalogChange> {
-        let replica = match &self.owner {
+    /// Replaces the owner, and returns the previous one. With `keeps_snapshots`, the new one takes over its list.
+    pub fn replace_owner(&mut self, owner: Owner) -> Owner {
+        let mut previous = std::mem::replace(&mut self.owner, owner);
+        if let Owner::Replica(replica) = &mut self.owner
+            && std::mem::take(&mut replica.keeps_snapshots)
+            // Without one, a later entry of the same sweep has the list.
+            && let Owner::Replica(previous) = &mut previous
+        {
+            replica.snapshots = std::mem::take(&mut previous.snapshots);
+        }
+        previous
+    }
+
+    /// Returns the catalog entry that makes `owner` the owner of this map.
+    pub fn describe_owner(&self, owner: &Owner) -> Option<CatalogChange> {
+        let replica = match owner {
             Owner::NewReplica => return None,
             Owner::Replica(replica) => Some(replica.clone()),
             Owner::Snapshot { live_map, sequence } => {
@@ -296,7 +323,9 @@ impl BlockMap {
             Owner::Garbage => None,
         };
         let build_change = match &replica {
-            Some(replica) if !replica.snapshots.is_empty() => CatalogChange::PutMapWithSnapshots,
+            Some(replica) if replica.keeps_snapshots || !replica.snapshots.is_empty() => {
+                CatalogChange::PutMapWithSnapshots
+            }
             Some(replica) if !replica.deferred_changes.is_empty() => CatalogChange::PutDeferredMap,
             _ => CatalogChange::PutMap,
         };

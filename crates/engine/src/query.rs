@@ -47,8 +47,9 @@ const MAX_DEFERRABLE_SCAN_BYTES: usize = 256 << 10;
 const MAX_DEFERRABLE_SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// The largest read of a scan. A host's request can be queued behind it.
 const MAX_SCAN_READ_BLOCKS: u64 = 64;
-/// A scan reads across a gap of this many blocks, which costs less than another request.
-const MAX_SCAN_GAP_BLOCKS: u64 = 4;
+/// A query reads across a gap of this many blocks, which costs less than another request. Each first overwrite after a
+/// snapshot leaves such a gap.
+const MAX_GAP_BLOCKS: u64 = 4;
 
 #[derive(Clone, Copy)]
 pub enum QueryKind {
@@ -290,18 +291,15 @@ impl Query {
     }
 
     fn read_data(&mut self, devices: &mut Devices, id: u64, mut addresses: Vec<Address>) {
-        // A read of a host may have fetched data beside its leaf, which a gap must not overlap.
-        let (max_block_count, max_gap) = if self.get_lane() == Lane::Paced {
-            (MAX_SCAN_READ_BLOCKS, MAX_SCAN_GAP_BLOCKS)
-        } else {
-            (u64::MAX, 0)
-        };
+        let max_block_count = if self.get_lane() == Lane::Paced { MAX_SCAN_READ_BLOCKS } else { u64::MAX };
         addresses.sort_unstable();
         let mut runs: Vec<Range<Address>> = Vec::new();
         for address in addresses {
             match runs.last_mut() {
                 Some(run)
-                    if address <= run.end + max_gap
+                    if address <= run.end + MAX_GAP_BLOCKS
+                        // A read of a host may have fetched data beside its leaf, which a gap must not overlap.
+                        && (address <= run.end || self.fetched.range(run.end..address).next().is_none())
                         && address - run.start < max_block_count
                         && devices.containers.get_index(address)
                             == devices.containers.get_index(run.start) =>

@@ -329,7 +329,9 @@ impl Action {
             Self::Delete => Stored::Delete(Empty {}),
             Self::MarkLostRecords => Stored::MarkLostRecords(Empty {}),
             Self::MarkDamaged(reason) => Stored::MarkDamaged(reason.clone()),
-            Self::ImportState(state) => Stored::ImportState(Box::new(encode_state(replica, state, None))),
+            Self::ImportState(state) => {
+                Stored::ImportState(Box::new(encode_state(replica, state, None, false)))
+            }
             Self::Apply(Record::Fence(epoch)) => Stored::Fence(epoch.0),
             Self::Apply(Record::Append { entry, committed }) => {
                 Stored::Append(messages::Append { entry: encode_entry(entry), committed: committed.0 })
@@ -562,8 +564,13 @@ fn decode_extent(extent: &messages::Extent, data: &mut Bytes) -> Option<Extent> 
     Some(Extent { blocks: (&blocks).into(), stamp: SequenceNumber(extent.stamp), content })
 }
 
-/// Returns the message for `state`, without its tail.
-pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>) -> messages::Replica {
+/// Returns the message for `state`, without its tail, and without its snapshots if `keeps_snapshots`.
+pub fn encode_state(
+    id: ReplicaId,
+    state: &ReplicaState,
+    damage: Option<String>,
+    keeps_snapshots: bool,
+) -> messages::Replica {
     let ReplicaState {
         volume,
         fenced_epoch,
@@ -604,7 +611,8 @@ pub fn encode_state(id: ReplicaId, state: &ReplicaState, damage: Option<String>)
             max_stamp: bounds.max_stamp.0,
         }),
         epoch_ends: encode_positions(&lineage.epoch_ends),
-        snapshots: snapshots.iter().map(encode_snapshot).collect(),
+        snapshots: if keeps_snapshots { Vec::new() } else { snapshots.iter().map(encode_snapshot).collect() },
+        keeps_snapshots,
         released_snapshots: released_snapshots.iter().map(|sequence| sequence.0).collect(),
         lost_snapshot_blocks: Vec::new(),
         fill_progress: encode_fill_progress(*fill_progress),

@@ -42,6 +42,8 @@ pub struct Replica {
     pub changes: ChangeMap,
     pub snapshots: SnapshotChanges,
     pub snapshot_repetition: SnapshotRepetition,
+    /// Whether `state.snapshots` is the list of the last generation that was frozen.
+    are_snapshots_frozen: bool,
     /// The replica's share of the current generation, if it has a record there.
     pub generation_bytes: Option<u64>,
 }
@@ -82,6 +84,7 @@ impl Replica {
             tail_reserved_block_count: 0,
             changes: ChangeMap::default(),
             snapshots: SnapshotChanges::default(),
+            are_snapshots_frozen: false,
             generation_bytes: None,
         };
         replica.recount_tail_reservation();
@@ -129,7 +132,7 @@ impl Replica {
         let (map, retained) = (&tree.maps[&self.map], self.snapshots.get_retained());
         let has_changes = !self.changes.is_empty() || self.snapshots.list_changes().next().is_some();
         self.health == Health::Usable
-            && (map.snapshot_maps.keys().any(|snapshot| !retained.contains(snapshot))
+            && (map.snapshot_maps.keys().any(|snapshot| retained.binary_search(snapshot).is_err())
                 || (has_changes && !retained.is_empty() && self.generation_bytes.is_none()))
     }
 
@@ -191,6 +194,7 @@ impl Replica {
             self.lost_blocks.extend(corrupt_blocks.into_iter().map(|block| block..block + 1));
         });
         if has_snapshot_change {
+            self.are_snapshots_frozen = false;
             self.snapshots.handle_state(&self.state, freed);
             if had_snapshots || !self.state.snapshots.is_empty() {
                 self.snapshot_repetition.handle_change();
@@ -396,7 +400,7 @@ impl Replicas {
             Action::Apply(record) => replica.apply_record(record, source, &mut self.generation.freed),
             Action::MarkLostRecords => replica.state.has_lost_records = true,
             Action::ImportState(state) => {
-                replica.state = (**state).clone();
+                (replica.state, replica.are_snapshots_frozen) = ((**state).clone(), false);
                 replica.snapshots.handle_state(state, &mut self.generation.freed);
             }
             Action::MarkDamaged(reason) => replica.damage = Some(reason.clone()),
@@ -410,6 +414,7 @@ impl Replicas {
         let Generation { changed_replicas, deleted_maps, freed, .. } = std::mem::take(&mut self.generation);
         tree.freed.extend(freed);
         for map in deleted_maps {
+            tree.get_map_mut(map).frozen_snapshots.clear();
             tree.discard_snapshot_maps(map, |_, _| true);
             tree.set_owner(map, Owner::Garbage);
         }
@@ -419,6 +424,7 @@ impl Replicas {
             self.reserved_block_count -= replica.get_reserved_block_count();
             let map = tree.get_map_mut(replica.map);
             map.frozen_changes = std::mem::take(&mut replica.changes);
+            map.changed_snapshot_maps.clear();
             map.frozen_committed = replica.state.committed.sequence;
             map.frozen_snapshots = replica.snapshots.get_retained().to_vec();
             replica.snapshot_repetition.end_generation(&replica.state);
@@ -431,12 +437,14 @@ impl Replicas {
             let get_source = |entry: &Entry| {
                 replica.tail_sources.get(&entry.position.sequence).cloned().unwrap_or(DataSource::Logged)
             };
+            let keeps_snapshots = std::mem::replace(&mut replica.are_snapshots_frozen, true)
+                && !replica.state.snapshots.is_empty();
             Some(FrozenReplica {
                 map: replica.map,
                 state: messages::Replica {
                     lost_blocks: replica.lost_blocks.iter().map(Into::into).collect(),
                     lost_snapshot_blocks: replica.snapshots.lost_blocks.iter().map(Into::into).collect(),
-                    ..encode_state(id, &replica.state, replica.damage.clone())
+                    ..encode_state(id, &replica.state, replica.damage.clone(), keeps_snapshots)
                 },
                 tail: replica.state.tail.iter().map(|entry| (entry.clone(), get_source(entry))).collect(),
                 reserved_page_count,

@@ -50,7 +50,7 @@ impl Tree {
             _ => None,
         }));
         for (live_map, sequence, id) in snapshot_maps {
-            maps.entry(live_map).or_default().snapshot_maps.insert(sequence, id);
+            maps.entry(live_map).or_default().snapshot_maps.insert(sequence, id.into());
         }
         Self {
             next_map: MapId(maps.last_key_value().map_or(0, |(id, _)| id.0 + 1)),
@@ -93,24 +93,35 @@ impl Tree {
         self.get_map_mut(self.locate_map(id).0).containers.insert(index);
     }
 
+    /// The caller may give the map frozen changes.
     pub fn get_or_create_snapshot_map(&mut self, live_map: MapId, sequence: SequenceNumber) -> MapId {
-        self.maps[&live_map].snapshot_maps.get(&sequence).copied().unwrap_or_else(|| {
+        let id = self.maps[&live_map].snapshot_maps.get(&sequence).map(|map| map.id).unwrap_or_else(|| {
             let id = self.create_map();
             self.set_owner(id, Owner::Snapshot { live_map, sequence });
-            self.get_map_mut(live_map).snapshot_maps.insert(sequence, id);
+            self.get_map_mut(live_map).snapshot_maps.insert(sequence, id.into());
             id
-        })
+        });
+        self.get_map_mut(live_map).changed_snapshot_maps.insert(sequence, id);
+        id
     }
 
-    /// Turns the maps of those snapshots of `live_map` that satisfy `is_obsolete` into garbage.
+    /// Turns the maps of those snapshots of `live_map` that are not among its frozen ones and satisfy `is_obsolete` into
+    /// garbage.
     pub fn discard_snapshot_maps(
         &mut self,
         live_map: MapId,
         is_obsolete: impl Fn(SequenceNumber, &BlockMap) -> bool,
     ) {
-        for (sequence, id) in self.maps[&live_map].snapshot_maps.clone() {
+        let live = &self.maps[&live_map];
+        let unretained = live
+            .snapshot_maps
+            .iter()
+            .filter(|(sequence, _)| live.frozen_snapshots.binary_search(sequence).is_err());
+        for (sequence, id) in Vec::from_iter(unretained.map(|(sequence, map)| (*sequence, map.id))) {
             if is_obsolete(sequence, &self.maps[&id]) {
-                self.get_map_mut(live_map).snapshot_maps.remove(&sequence);
+                let live = self.get_map_mut(live_map);
+                live.snapshot_maps.remove(&sequence);
+                live.changed_snapshot_maps.remove(&sequence);
                 self.get_map_mut(id).containers = self.maps[&live_map].containers.clone();
                 self.set_owner(id, Owner::Garbage);
             }
@@ -119,7 +130,12 @@ impl Tree {
 
     /// Returns `live_map`, and then its snapshot maps from the newest to the oldest.
     pub fn list_replica_maps(&self, live_map: MapId) -> impl Iterator<Item = MapId> {
-        [live_map].into_iter().chain(self.maps[&live_map].snapshot_maps.values().rev().copied())
+        [live_map].into_iter().chain(self.maps[&live_map].snapshot_maps.values().rev().map(|map| map.id))
+    }
+
+    /// The same without the snapshot maps that are known to have no frozen changes.
+    pub fn list_changed_maps(&self, live_map: MapId) -> impl Iterator<Item = MapId> {
+        [live_map].into_iter().chain(self.maps[&live_map].changed_snapshot_maps.values().rev().copied())
     }
 
     pub fn add_entry(&mut self, map: MapId, change: CatalogChange) {
@@ -142,8 +158,8 @@ impl Tree {
             self.garbage.insert(id);
         }
         let map = self.get_map_mut(id);
-        let old_owner = std::mem::replace(&mut map.owner, owner);
-        let change = map.describe_owner().expect("a map never becomes new again");
+        let change = map.describe_owner(&owner).expect("a map never becomes new again");
+        let old_owner = map.replace_owner(owner);
         self.add_entry(id, change);
         if let Owner::Replica(replica) = old_owner {
             let copies = replica.tail.iter().filter(|entry| entry.is_copy);
@@ -203,7 +219,7 @@ impl Tree {
                 let Some((&id, map)) = self.maps.range(first_id..).next() else {
                     return SweepCursor::Extents(0);
                 };
-                if let Some(change) = map.describe_owner() {
+                if let Some(change) = map.describe_owner(&map.owner) {
                     self.add_entry(id, change);
                 }
                 SweepCursor::Groups(id, 0)

@@ -70,7 +70,7 @@ impl Writeback {
         remaining_maps.iter().for_each(|live_map| plan_snapshot_work(context, *live_map));
         let tree = &context.tree;
         let list_changes = || {
-            let maps = remaining_maps.iter().flat_map(|live_map| tree.list_replica_maps(*live_map));
+            let maps = remaining_maps.iter().flat_map(|live_map| tree.list_changed_maps(*live_map));
             maps.map(|id| &tree.maps[&id].frozen_changes)
         };
         let total_work = list_changes().map(|changes| changes.get_work()).sum();
@@ -224,7 +224,7 @@ impl Writeback {
     fn start_pass(&mut self, context: &mut Context) {
         let tree = &context.tree;
         self.live_maps_with_snapshots.retain(|live_map| {
-            let map = tree.list_replica_maps(*live_map).find(|id| !tree.maps[id].frozen_changes.is_empty());
+            let map = tree.list_changed_maps(*live_map).find(|id| !tree.maps[id].frozen_changes.is_empty());
             self.remaining_maps.extend(map);
             map.is_some()
         });

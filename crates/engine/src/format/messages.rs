@@ -304,6 +304,9 @@ pub struct Replica {
     pub lost_snapshot_blocks: Vec<Span>,
     #[prost(message, optional, tag = "223")]
     pub fill_progress: Option<FillProgress>,
+    /// `snapshots` is omitted, because it is that of the map's previous entry.
+    #[prost(bool, tag = "224")]
+    pub keeps_snapshots: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

@@ -51,7 +51,7 @@ impl ReplicaStore for Store {
     fn get_snapshot_bytes(&self, replica: ReplicaId, snapshot: SequenceNumber) -> u64 {
         let (maps, replica) = (&self.context.tree.maps, self.context.replicas.get_replica(replica));
         let map = replica.and_then(|replica| maps[&replica.map].snapshot_maps.get(&snapshot));
-        map.map_or(0, |id| maps[id].get_block_count() * BLOCK_BYTES)
+        map.map_or(0, |map| maps[&map.id].get_block_count() * BLOCK_BYTES)
     }
 
     fn has_weak_checksums(&self, replica: ReplicaId) -> bool {

@@ -81,8 +81,8 @@ impl Displacement {
             return GroupFate::Divided;
         }
         let Some(snapshot) = self.find_destination(change) else { return GroupFate::Freed };
-        let is_vacant = context.tree.maps[&self.live_map].snapshot_maps.get(&snapshot).is_none_or(|id| {
-            let map = &context.tree.maps[id];
+        let is_vacant = context.tree.maps[&self.live_map].snapshot_maps.get(&snapshot).is_none_or(|map| {
+            let map = &context.tree.maps[&map.id];
             matches!(map.find_group(index), GroupLookup::Zeros { stamp: SequenceNumber(0), .. })
                 && map.frozen_changes.find_changes(get_unit_blocks(index, GROUP_BLOCKS)).next().is_none()
         });
