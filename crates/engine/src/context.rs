@@ -44,13 +44,22 @@ pub struct Context {
 }
 
 impl Context {
-    /// Notes that an older version of `blocks` is lost if `is_lost`, and otherwise that it is corrupt or unreadable.
-    pub fn add_damaged_snapshot_blocks(&mut self, id: ReplicaId, blocks: Range<u64>, is_lost: bool) {
+    /// Notes that an older version of `blocks` with at most `max_lost_stamp` is lost, or else that it is corrupt or unreadable.
+    pub fn add_damaged_snapshot_blocks(
+        &mut self,
+        id: ReplicaId,
+        blocks: Range<u64>,
+        max_lost_stamp: Option<SequenceNumber>,
+    ) {
         let Some(replica) = self.replicas.get_replica_mut(id) else { return };
         let snapshots = &mut replica.snapshots;
         let has_snapshots = !snapshots.get_retained().is_empty();
-        let damaged_blocks =
-            if is_lost { &mut snapshots.lost_blocks } else { &mut snapshots.unreadable_blocks };
+        snapshots.max_lost_stamp = snapshots.max_lost_stamp.max(max_lost_stamp.unwrap_or_default());
+        let damaged_blocks = if max_lost_stamp.is_some() {
+            &mut snapshots.lost_blocks
+        } else {
+            &mut snapshots.unreadable_blocks
+        };
         if has_snapshots && damaged_blocks.gaps(&blocks).next().is_some() {
             damaged_blocks.insert(blocks);
             self.events.push_back(StoreEvent::SnapshotsDamaged { replica: id, volume: replica.state.volume });

@@ -59,6 +59,8 @@ pub struct OlderView<'a> {
     end: u64,
     /// The blocks of which a version may be missing.
     pub lost_blocks: RangeSet<u64>,
+    /// See `OlderVersions::max_lost_stamp`.
+    pub max_lost_stamp: SequenceNumber,
     /// The blocks for which the map of a snapshot has an unreadable page.
     pub unreadable_pages: Vec<(SequenceNumber, Range<u64>)>,
 }
@@ -84,13 +86,20 @@ impl<'a> OlderView<'a> {
         let replica = context.replicas.get_replica(id)?;
         let state = admission.get_queued_state(id).unwrap_or(&replica.state);
         let snapshots = Vec::from_iter(state.list_retained_snapshots());
-        let losses = replica
-            .snapshots
-            .lost_blocks
-            .overlapping(&blocks)
+        // A replica that has every write up to `after` may have the lost versions, and must not mark them too. Unless a copy
+        // is ahead of the log, no older version is newer than the last snapshot.
+        let mut max_lost_stamp = match state.gaps.is_empty() && state.source_positions.is_empty() {
+            true => replica.snapshots.max_lost_stamp.min(snapshots.last().copied().unwrap_or(MAX_STAMP)),
+            false => replica.snapshots.max_lost_stamp,
+        };
+        let losses = (replica.snapshots.lost_blocks.overlapping(&blocks))
+            .filter(|_| max_lost_stamp > after)
             .chain(admission.list_queued_snapshot_losses(id));
         let losses = losses.map(|lost| lost.start.max(blocks.start)..lost.end.min(blocks.end));
         let mut lost_blocks = RangeSet::from_iter(losses.filter(|lost| !lost.is_empty()));
+        if admission.list_queued_snapshot_losses(id).next().is_some() {
+            max_lost_stamp = MAX_STAMP;
+        }
         if scanned_snapshot.is_some_and(|sequence| !snapshots.contains(&sequence)) {
             lost_blocks.insert(blocks.clone());
         } else if snapshots.is_empty() && lost_blocks.is_empty() {
@@ -129,6 +138,7 @@ impl<'a> OlderView<'a> {
             after,
             end: blocks.end,
             lost_blocks,
+            max_lost_stamp,
             unreadable_pages: Vec::new(),
         })
     }
@@ -203,6 +213,7 @@ impl<'a> OlderView<'a> {
                 LayerSource::Pages(view, snapshot) => match view.find_blocks(block, Some(self.after)) {
                     (Lookup::Found(SequenceNumber(0), Source::Corrupt), end) => {
                         self.lost_blocks.insert(block..end);
+                        self.max_lost_stamp = self.max_lost_stamp.max(view.get_max_region_stamp(block));
                         self.unreadable_pages.extend(snapshot.map(|snapshot| (snapshot, block..end)));
                         (end, None)
                     }

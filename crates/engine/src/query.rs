@@ -73,6 +73,7 @@ struct Selection {
     next_block: u64,
     /// As in `OlderView`.
     lost_snapshot_blocks: Vec<Range<u64>>,
+    max_lost_stamp: SequenceNumber,
     unreadable_snapshot_pages: Vec<(SequenceNumber, Range<u64>)>,
 }
 
@@ -242,9 +243,12 @@ fn select_for_scan(
     };
     older_pieces.sort_by_key(|piece| piece.stamp);
     selection.pieces.append(&mut older_pieces);
-    if let Some(OlderView { lost_blocks, unreadable_pages, .. }) = older_view {
+    if let Some(OlderView { lost_blocks, max_lost_stamp, unreadable_pages, .. }) = older_view {
         let lost_blocks = lost_blocks.into_iter().filter(|lost| lost.start < block);
         selection.lost_snapshot_blocks = lost_blocks.map(|lost| lost.start..lost.end.min(block)).collect();
+        if !selection.lost_snapshot_blocks.is_empty() {
+            selection.max_lost_stamp = max_lost_stamp;
+        }
         selection.unreadable_snapshot_pages = unreadable_pages;
     }
     Ok(selection)
@@ -412,7 +416,7 @@ impl Query {
         for piece in
             older_pieces.iter().filter(|piece| matches!(piece.source, Source::Corrupt) && !piece.is_lost())
         {
-            context.add_damaged_snapshot_blocks(self.replica, piece.blocks.clone(), false);
+            context.add_damaged_snapshot_blocks(self.replica, piece.blocks.clone(), None);
         }
         // Writeback marks the versions that are lost with a live page, and no repair of them holds before that.
         let is_unmarked = |blocks| {
@@ -422,7 +426,7 @@ impl Query {
         context.needs_checkpoint |=
             !self.pins.has_read_error && selection.lost_snapshot_blocks.iter().any(is_unmarked);
         for (snapshot, blocks) in &selection.unreadable_snapshot_pages {
-            context.add_damaged_snapshot_blocks(self.replica, blocks.clone(), false);
+            context.add_damaged_snapshot_blocks(self.replica, blocks.clone(), None);
             if !self.pins.has_read_error {
                 context.request_snapshot_page_rewrite(self.replica, *snapshot, blocks.clone());
             }
@@ -556,6 +560,7 @@ impl Query {
             older_versions.extents = older_pieces.chunk_by(is_continuation).map(build_extent).collect();
             older_versions.extents.sort_by_key(|extent| extent.blocks.start);
             older_versions.lost_blocks = selection.lost_snapshot_blocks.clone();
+            older_versions.max_lost_stamp = selection.max_lost_stamp;
         }
         let has_read_error = self.pins.has_read_error
             || self.read_error_counts.values().any(|count| *count >= IMMEDIATE_READ_ATTEMPTS);

@@ -266,13 +266,13 @@ pub fn validate_record(state: &ReplicaState, record: &Record) -> Result<(), Stri
                     end.checked_sub(start).ok_or_else(|| format!("blocks {start}..{end} are reversed"))?;
                 match &extent.content {
                     ExtentContent::Data(data) => check_blocks(start, block_count, Some(data)),
+                    ExtentContent::Omitted => {
+                        Err(format!("the copy of the blocks {start}..{end} has no data"))
+                    }
                     ExtentContent::Corrupt if block_count > GROUP_BLOCKS => Err(format!(
                         "a corrupt extent has {block_count} blocks, but the limit is {GROUP_BLOCKS}"
                     )),
-                    ExtentContent::Corrupt
-                    | ExtentContent::Zeros
-                    | ExtentContent::Checksums(_)
-                    | ExtentContent::Omitted => Ok(()),
+                    ExtentContent::Corrupt | ExtentContent::Zeros | ExtentContent::Checksums(_) => Ok(()),
                 }
             })
         }
@@ -353,6 +353,7 @@ impl Action {
                     extents: versions.extents.iter().filter_map(encode_extent).collect(),
                     lost_blocks: versions.lost_blocks.iter().map(Span::from).collect(),
                     repaired_blocks: repaired_blocks.into(),
+                    max_lost_stamp: versions.max_lost_stamp.0,
                 })
             }
             Self::Apply(Record::ReleaseSnapshot(sequence)) => Stored::ReleaseSnapshot(sequence.0),
@@ -408,6 +409,7 @@ impl Action {
                 versions: OlderVersions {
                     extents: decode_extents(&install.extents, data)?,
                     lost_blocks: install.lost_blocks.iter().map(Range::from).collect(),
+                    max_lost_stamp: SequenceNumber(install.max_lost_stamp),
                 },
                 repaired_blocks: (&install.repaired_blocks).into(),
             },
@@ -615,6 +617,7 @@ pub fn encode_state(
         keeps_snapshots,
         released_snapshots: released_snapshots.iter().map(|sequence| sequence.0).collect(),
         lost_snapshot_blocks: Vec::new(),
+        max_lost_snapshot_stamp: 0,
         fill_progress: encode_fill_progress(*fill_progress),
     }
 }

@@ -164,7 +164,11 @@ impl Replica {
                 })
             }
             (Record::InstallOlderVersions { versions, repaired_blocks }, source) => {
-                self.snapshots.update_lost_blocks(&versions.lost_blocks, repaired_blocks);
+                self.snapshots.update_lost_blocks(
+                    &versions.lost_blocks,
+                    versions.max_lost_stamp,
+                    repaired_blocks,
+                );
                 source.list_install_changes(record, &mut |change| {
                     if matches!(change.content, Content::Corrupt) {
                         self.snapshots.add_corrupt_version(change.blocks.clone());
@@ -288,6 +292,10 @@ impl Replicas {
         let mut ids: Vec<_> = self.table.keys().copied().collect();
         ids.sort_unstable();
         ids
+    }
+
+    pub fn list_live_maps(&self) -> impl Iterator<Item = MapId> {
+        self.table.values().map(|replica| replica.map)
     }
 
     pub fn list_states_mut(&mut self) -> impl Iterator<Item = (ReplicaId, &mut ReplicaState)> {
@@ -444,6 +452,7 @@ impl Replicas {
                 state: messages::Replica {
                     lost_blocks: replica.lost_blocks.iter().map(Into::into).collect(),
                     lost_snapshot_blocks: replica.snapshots.lost_blocks.iter().map(Into::into).collect(),
+                    max_lost_snapshot_stamp: replica.snapshots.max_lost_stamp.0,
                     ..encode_state(id, &replica.state, replica.damage.clone(), keeps_snapshots)
                 },
                 tail: replica.state.tail.iter().map(|entry| (entry.clone(), get_source(entry))).collect(),

@@ -50,6 +50,8 @@ pub struct SnapshotChanges {
     reserved_pages: FxHashSet<(SequenceNumber, u64, u64)>,
     /// The blocks of which an older version may be missing.
     pub lost_blocks: RangeSet<u64>,
+    /// No such version has a higher stamp.
+    pub max_lost_stamp: SequenceNumber,
     /// The blocks of which this run has found an older version corrupt or unreadable.
     pub unreadable_blocks: RangeSet<u64>,
     /// Whether a record has added to either set, and no event has reported that yet.
@@ -179,7 +181,7 @@ impl SnapshotChanges {
         self.move_unretained_changes(freed);
         // A copy may have lacked a version for a snapshot that this replica has yet to commit.
         if self.retained.is_empty() && state.gaps.is_empty() && state.source_positions.is_empty() {
-            (self.lost_blocks, self.unreadable_blocks) = Default::default();
+            (self.lost_blocks, self.max_lost_stamp, self.unreadable_blocks) = Default::default();
         }
     }
 
@@ -206,10 +208,20 @@ impl SnapshotChanges {
     }
 
     /// Follows `Record::InstallOlderVersions`.
-    pub fn update_lost_blocks(&mut self, lost_blocks: &[Range<u64>], repaired_blocks: &Range<u64>) {
+    pub fn update_lost_blocks(
+        &mut self,
+        lost_blocks: &[Range<u64>],
+        max_stamp: SequenceNumber,
+        repaired_blocks: &Range<u64>,
+    ) {
         if !repaired_blocks.is_empty() {
             self.lost_blocks.remove(repaired_blocks.clone());
             self.unreadable_blocks.remove(repaired_blocks.clone());
+        }
+        if !lost_blocks.is_empty() {
+            self.max_lost_stamp = self.max_lost_stamp.max(max_stamp).max(SequenceNumber(1));
+        } else if self.lost_blocks.is_empty() {
+            self.max_lost_stamp = SequenceNumber(0);
         }
         self.lost_blocks.extend(lost_blocks.iter().filter(|blocks| !blocks.is_empty()).cloned());
         self.has_new_damage |= !lost_blocks.is_empty();

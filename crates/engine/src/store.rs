@@ -372,7 +372,7 @@ impl Store {
         {
             return PageDecision::Replace;
         }
-        self.context.add_damaged_snapshot_blocks(id, blocks, false);
+        self.context.add_damaged_snapshot_blocks(id, blocks, None);
         PageDecision::Defer
     }
 
@@ -648,8 +648,11 @@ impl Store {
 
     pub fn get_statistics(&self) -> StoreStatistics {
         let Context { devices, tree, log, replicas, .. } = &self.context;
-        let frozen_block_count: u64 =
-            tree.maps.values().map(|map| map.frozen_changes.get_logged_block_count()).sum();
+        let frozen_block_count: u64 = replicas
+            .list_live_maps()
+            .flat_map(|map| tree.list_changed_maps(map))
+            .map(|id| tree.maps[&id].frozen_changes.get_logged_block_count())
+            .sum();
         StoreStatistics {
             io: devices.io.counts,
             log_sync_count: log.sync_count,

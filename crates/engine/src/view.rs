@@ -162,10 +162,15 @@ impl<'a> View<'a> {
             true => MAX_STAMP,
             false => self.map.get_checkpointed_sequence().max(self.map.frozen_committed),
         };
+        self.get_max_region_stamp(block).min(committed)
+    }
+
+    /// Returns a bound for the stamps that the pages have in the region of `block`.
+    pub fn get_max_region_stamp(&self, block: u64) -> SequenceNumber {
         let group = self.map.get_group(block / GROUP_BLOCKS);
         let region =
             group.and_then(|group| group.find_region(block / REGION_BLOCKS, self.devices, self.pins).ok());
-        region.map_or(committed, |region| region.get_max_stamp().min(committed))
+        region.map_or(MAX_STAMP, |region| region.get_max_stamp())
     }
 
     fn find_in_map(&mut self, blocks: Range<u64>, skipped_through: Option<SequenceNumber>) -> (Lookup, u64) {

@@ -18,6 +18,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
+use voldrain_types::SequenceNumber;
 
 use self::displacement::{Displacement, GroupFate};
 use self::snapshot_work::plan_snapshot_work;
@@ -61,7 +62,7 @@ pub struct Writeback {
     pub required_block_count: u64,
     /// What the checkpoint must add to the states of its replicas, by live map.
     pub deferred_changes: Vec<(MapId, Vec<DeferredChange>)>,
-    pub lost_snapshot_blocks: Vec<(MapId, Range<u64>)>,
+    pub lost_snapshot_blocks: Vec<(MapId, Range<u64>, SequenceNumber)>,
 }
 
 impl Writeback {
@@ -210,7 +211,9 @@ impl Writeback {
                 self.zeros_budget = self.zeros_budget.saturating_sub(cost);
             }
             let lost_blocks = displacement.lost_blocks.into_iter();
-            self.lost_snapshot_blocks.extend(lost_blocks.map(|blocks| (displacement.live_map, blocks)));
+            self.lost_snapshot_blocks.extend(
+                lost_blocks.map(|blocks| (displacement.live_map, blocks, displacement.max_lost_stamp)),
+            );
         }
         Ok(context.tree.maps[&map].frozen_changes.find_changes(blocks).next().is_none())
     }

@@ -153,7 +153,7 @@ impl SnapshotRepair {
             return self.failed_sources.push((source, blocks.end));
         };
         self.has_silent_source |= result.has_read_error;
-        let OlderVersions { extents, lost_blocks } = result.older_versions;
+        let OlderVersions { extents, lost_blocks, .. } = result.older_versions;
         let (corrupt_extents, extents): (Vec<_>, _) =
             extents.into_iter().partition(|extent| extent.content == ExtentContent::Corrupt);
         let damaged_ranges = corrupt_extents.into_iter().map(|extent| extent.blocks).chain(lost_blocks);
@@ -167,7 +167,7 @@ impl SnapshotRepair {
         // The intact versions of a damaged block help too, because two replicas may each lack another one.
         replica.submit_older_versions(
             context,
-            OlderVersions { extents, lost_blocks: Vec::new() },
+            OlderVersions { extents, ..Default::default() },
             blocks.start..end,
         );
         tracing::debug!(replica = %replica.id, %source, ?blocks, ?first_damaged, "copied older versions");

@@ -48,6 +48,8 @@ pub struct OlderVersions {
     pub extents: Vec<Extent>,
     /// The blocks of which `extents` may lack a version.
     pub lost_blocks: Vec<Range<u64>>,
+    /// No such version has a higher stamp. It is 0 without `lost_blocks`.
+    pub max_lost_stamp: SequenceNumber,
 }
 
 impl OlderVersions {

@@ -173,6 +173,8 @@ pub struct InstallOlderVersions {
     pub lost_blocks: Vec<Span>,
     #[prost(message, required, tag = "3")]
     pub repaired_blocks: Span,
+    #[prost(uint64, tag = "4")]
+    pub max_lost_stamp: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -307,6 +309,8 @@ pub struct Replica {
     /// `snapshots` is omitted, because it is that of the map's previous entry.
     #[prost(bool, tag = "224")]
     pub keeps_snapshots: bool,
+    #[prost(uint64, tag = "225")]
+    pub max_lost_snapshot_stamp: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

@@ -31,8 +31,9 @@ pub struct Displacement {
     versions: Vec<Displaced>,
     /// Entries of a leaf, each with its block and the snapshot that retains it.
     entries: Vec<(u64, BlockEntry, SequenceNumber)>,
-    /// The blocks of which a snapshot may have lost its version.
+    /// The blocks of which a snapshot may have lost its version, and a bound of the stamps of those versions.
     pub lost_blocks: Vec<Range<u64>>,
+    pub max_lost_stamp: SequenceNumber,
 }
 
 impl Displacement {
@@ -45,6 +46,7 @@ impl Displacement {
             versions: Vec::new(),
             entries: Vec::new(),
             lost_blocks: Vec::new(),
+            max_lost_stamp: SequenceNumber(1),
         }
     }
 
@@ -103,8 +105,9 @@ impl Displacement {
         self.entries.push((block, entry, snapshot));
     }
 
-    pub fn add_lost_blocks(&mut self, blocks: Range<u64>) {
+    pub fn add_lost_blocks(&mut self, blocks: Range<u64>, max_stamp: SequenceNumber) {
         if self.has_snapshots() {
+            self.max_lost_stamp = self.max_lost_stamp.max(max_stamp);
             push_range(&mut self.lost_blocks, blocks);
         }
     }

@@ -46,8 +46,8 @@ pub fn store_region(
         let mut regions = group.list_regions(group_page.as_deref());
         for (region, entry) in get_unit_blocks(index, GROUP_REGIONS).zip(&mut regions) {
             if displacement.is_snapshot_map() && matches!(entry, Region::Unreadable { .. }) {
+                displacement.add_lost_blocks(get_unit_blocks(region, REGION_BLOCKS), entry.get_max_stamp());
                 *entry = Region::Zeros { stamp: SequenceNumber(0) };
-                displacement.add_lost_blocks(get_unit_blocks(region, REGION_BLOCKS));
             }
         }
         let pageless_group = Group::from_regions(&regions, max_pending_count);

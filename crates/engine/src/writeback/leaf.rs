@@ -88,7 +88,9 @@ impl LeafBuilder {
             let is_lost = old == BlockEntry::UNREADABLE;
             let is_kept = !change.replaces_stamp(old.stamp) || (is_lost && !replaces_lost_stamp);
             if is_lost && (is_kept || destination.is_some()) {
-                displacement.add_lost_blocks(block..block + 1);
+                // A change that does not replace the lost version is dropped.
+                let max_stamp = if is_kept { self.max_lost_stamp.max(stamp) } else { self.max_lost_stamp };
+                displacement.add_lost_blocks(block..block + 1, max_stamp);
             }
             if is_kept {
                 match kept_runs.last_mut() {

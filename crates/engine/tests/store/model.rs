@@ -315,7 +315,7 @@ pub fn generate_snapshot_record(random: &mut SmallRng, model: &ModelReplica) -> 
                 is_new && extent.stamp.0 > 0
             });
             if random.random() {
-                let versions = OlderVersions { extents: std::mem::take(extents), lost_blocks: Vec::new() };
+                let versions = OlderVersions { extents: std::mem::take(extents), ..Default::default() };
                 return Record::InstallOlderVersions { versions, repaired_blocks: 0..0 };
             }
         }

@@ -54,7 +54,7 @@ fn repair_snapshot(store: &mut Store) {
         stamp: SequenceNumber(index + 1),
         content: ExtentContent::Data(build_data(7, 256)),
     };
-    let versions = OlderVersions { extents: (0..10).map(build_extent).collect(), lost_blocks: Vec::new() };
+    let versions = OlderVersions { extents: (0..10).map(build_extent).collect(), ..Default::default() };
     store.submit_record(REPLICA, Record::InstallOlderVersions { versions, repaired_blocks: 0..GROUP_BLOCKS });
     write_checkpoint(store);
 }

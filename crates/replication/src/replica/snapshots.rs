@@ -109,20 +109,28 @@ impl Replica {
         self.release_source_snapshots(context, source);
         let Some(state) = self.get_state(context) else { return };
         result.older_versions.truncate_blocks(result.next_block);
-        let OlderVersions { mut extents, mut lost_blocks } = std::mem::take(&mut result.older_versions);
+        let OlderVersions { mut extents, mut lost_blocks, mut max_lost_stamp } =
+            std::mem::take(&mut result.older_versions);
         let has_safeguard = |safeguard| context.config.has_safeguard(safeguard);
         extents.retain(|_| has_safeguard(Safeguard::OlderVersions));
-        lost_blocks.retain(|_| has_safeguard(Safeguard::LostVersions));
+        // A repair of a complete replica needs no older version from its source.
+        let needs_versions = !state.gaps.is_empty() || state.delta_start.is_some();
+        if !needs_versions || !has_safeguard(Safeguard::LostVersions) {
+            (lost_blocks, max_lost_stamp) = Default::default();
+        }
         // A block from beyond that snapshot replaces its version before the store knows that it must keep it.
         if let Some(next_snapshot) =
             source.retained.iter().find(|sequence| **sequence > state.committed.sequence)
             && has_safeguard(Safeguard::RepairAheadOfSnapshot)
         {
             let later_extents = result.extents.iter().filter(|extent| extent.stamp > *next_snapshot);
-            lost_blocks.extend(later_extents.map(|extent| extent.blocks.clone()));
+            for extent in later_extents {
+                lost_blocks.push(extent.blocks.clone());
+                max_lost_stamp = max_lost_stamp.max(extent.stamp);
+            }
         }
         let extents = extents.into_iter().flat_map(split_corrupt_extent).collect();
-        self.submit_older_versions(context, OlderVersions { extents, lost_blocks }, 0..0);
+        self.submit_older_versions(context, OlderVersions { extents, lost_blocks, max_lost_stamp }, 0..0);
     }
 
     pub fn submit_older_versions(

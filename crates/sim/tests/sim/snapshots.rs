@@ -212,6 +212,26 @@ fn copy_passes_on_that_its_source_has_lost_a_version() {
 }
 
 #[test]
+fn replica_that_has_a_version_keeps_it_through_a_resync_from_one_that_has_lost_it() {
+    for names in [&[][..], &["during"]] {
+        check_snapshot_script(|world| {
+            write_blocks(world, 0..BLOCK_COUNT)?;
+            world.create_snapshot("before")?;
+            let leaves = [0, 1].map(|node| world.locate_block(node, 0).leaf);
+            make_node_2_stale(world)?;
+            (0..2).for_each(|node| corrupt_page(world, node, &leaves[node]));
+            write_blocks(world, 0..BLOCK_COUNT)?;
+            world.run_for(seconds(15))?;
+            names.iter().try_for_each(|name| world.create_snapshot(name))?;
+            write_blocks(world, 0..4)?;
+            world.start_node(2);
+            wait_for_role(world, 2, Role::InSync)?;
+            world.wait_for_intact_snapshots()
+        });
+    }
+}
+
+#[test]
 fn repair_from_beyond_a_snapshot_keeps_the_version_of_that_snapshot() {
     check_snapshot_safeguards(&[Safeguard::RepairAheadOfSnapshot], |world| {
         write_blocks(world, 0..4)?;

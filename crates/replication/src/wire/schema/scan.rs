@@ -65,6 +65,7 @@ define_schema! {
     message OlderVersions for voldrain_storage::OlderVersions {
         1 => extents: Vec<Extent>,
         2 => lost_blocks: Vec<BlockRange>,
+        3 => max_lost_stamp: u64,
     }
 
     message Extent for voldrain_storage::Extent {
