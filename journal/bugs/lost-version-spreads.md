@@ -8,8 +8,8 @@ copies passed that mark on. Two replicas that returned from a short absence took
 Each then refused to supply the others.
 
 **Fix.** A mark now has a bound: the highest stamp of the lost page, and at most the newest snapshot. A scan omits the marks if it starts at or above
-that bound. A repair of a replica without gaps takes no mark from its source. The first attempt lacked that last rule, and two damaged replicas
-raised each other's bound through their repairs.
+that bound. A repair of a replica without gaps takes no mark from its source.
 
-**What remains.** A replica has one bound for all its marks. If a lost page was written during the receiver's gap, and a snapshot was taken after
-that write, the receiver marks the blocks too, and gets them back only from a replica without the mark.
+**What remains.** A replica has one bound for all its marks, and a rewritten leaf keeps no bound for its lost entries alone. So later writes to that
+leaf raise the bound. If a snapshot also lies in the receiver's gap, the receiver marks the blocks too, and gets them back only from a replica
+without the mark. That is a known issue. A bound in each lost entry of a leaf would end it.

@@ -265,6 +265,23 @@ fn overwrite_of_a_block_whose_live_leaf_is_corrupt_marks_its_older_versions_as_l
 }
 
 #[test]
+fn scan_reports_lost_versions_only_if_it_starts_below_their_stamps() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    assert!(write_sequentially(&mut store, REPLICA, 1, 7));
+    let snapshot = create_snapshot(&mut store);
+    write_checkpoint(&mut store);
+    erase_block(&disk, &store.locate_block(REPLICA, 0).unwrap().leaf);
+    store.evict_caches();
+    commit_operation(&mut store, REPLICA, build_write(0, 256, 8));
+    create_snapshot(&mut store);
+    write_checkpoint(&mut store);
+    let mut store = reopen_after_power_loss(&disk, store);
+    let mut count_lost_ranges =
+        |after| scan_older_versions(&mut store, REPLICA, select_changes_after(after)).lost_blocks.len();
+    assert_eq!([0, snapshot.0].map(&mut count_lost_ranges), [1, 0]);
+}
+
+#[test]
 fn unreadable_leaf_of_a_snapshot_fails_no_replica_and_is_replaced_only_after_its_repair() {
     let (disk, mut store, snapshot, [_, leaf, _]) = create_discarded_snapshot();
     disk.set_fault_rule(move |access| {
