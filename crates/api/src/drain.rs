@@ -16,6 +16,11 @@ pub struct Blocker {
     pub message: String,
 }
 
+impl Blocker {
+    /// The only reason that keeps a retired node from being stopped.
+    pub const RESTORE_REASON: &str = "restore-in-progress";
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Drain {
     pub node: String,
@@ -25,7 +30,8 @@ pub struct Drain {
     /// Targets not yet active elsewhere, plus required replicas if `retire` is set. All replicas if `evacuate` is.
     pub remaining_count: u64,
     pub blockers: Vec<Blocker>,
-    /// A label asks for retirement, so the drain is complete only in the state `retired`.
+    /// A label asks for retirement, so the drain is complete only in the state `retired`, and without a blocker
+    /// `restore-in-progress`.
     pub retire: bool,
     /// The node is being evacuated, so the drain is complete only when nothing remains.
     #[serde(default)]

@@ -19,6 +19,16 @@ pub(crate) struct RetirementCheck {
 }
 
 impl World {
+    /// Returns the reasons for which `drain --retire` waits for `node`, or `None` if it is complete.
+    pub fn list_retirement_blockers(&self, node: usize) -> Option<Vec<String>> {
+        let condition = voldrain_api::Condition::NodesDrained {
+            nodes: vec![crate::process::get_node_name(node)],
+            retire: true,
+        };
+        let result = self.get_reconciler()?.check_condition(&condition).expect("the node exists");
+        (!result.satisfied).then(|| result.blockers.into_iter().map(|blocker| blocker.reason).collect())
+    }
+
     pub(crate) fn observe_retirements(&mut self) {
         if self.environment.now < self.retirements.next_check_at {
             return;

@@ -178,7 +178,12 @@ async fn follow_drains(
     print_message(format!("draining {} under label {}", format_list(&request.nodes), request.label));
     let mut progress = DrainProgress::new()?;
     let is_complete = |drain: &Drain| {
-        drain.state == NodeState::Retired || (drain.state == NodeState::Drained && !request.retire)
+        let is_restore_source =
+            drain.blockers.iter().any(|blocker| blocker.reason == Blocker::RESTORE_REASON);
+        match request.retire {
+            true => drain.state == NodeState::Retired && !is_restore_source,
+            false => drain.state >= NodeState::Drained,
+        }
     };
     let mut connection_error = None;
     loop {

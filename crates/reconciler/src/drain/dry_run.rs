@@ -121,14 +121,17 @@ pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bo
     DrainForecast { moves: plan_destinations(cluster, candidates), ..forecast }
 }
 
+pub fn is_serving_restore(volume: &Volume) -> bool {
+    volume.health != VolumeHealth::Unavailable && volume.can_fetch_blocks()
+}
+
 /// A delta that would be added after the stop does not count, because the volume would be unavailable until then.
 pub fn find_stop_effect(cluster: &ClusterState, volume: &Volume, nodes: &[NodeId]) -> Option<StopEffect> {
     let members = &volume.get_record().members;
     let stopping = || members.iter().filter(|member| nodes.contains(&member.node));
     let is_leaving =
         |member: &Member| nodes.contains(&member.node) || !cluster.nodes[&member.node].is_reachable();
-    if volume.health != VolumeHealth::Unavailable && volume.can_fetch_blocks() && stopping().next().is_some()
-    {
+    if is_serving_restore(volume) && stopping().next().is_some() {
         Some(StopEffect::InterruptedRestore)
     } else if !stopping().any(|member| cluster.nodes[&member.node].is_needed_by(volume, member)) {
         None

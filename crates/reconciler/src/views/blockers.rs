@@ -1,7 +1,7 @@
 //! Explains what a volume or a drain waits for.
 
 use bytesize::ByteSize;
-use voldrain_api::{Blocker, VolumeHealth};
+use voldrain_api::{Blocker, NodeState, VolumeHealth};
 use voldrain_types::{Member, Role, TargetPhase};
 
 use super::placement::{describe_pending_growth, describe_replica_change};
@@ -10,6 +10,7 @@ use super::remedies::{
     is_absent, list_lossless_remedies,
 };
 use crate::drain::blockers::{BlockerCause, iter_blocker_causes};
+use crate::drain::dry_run::is_serving_restore;
 use crate::redundancy::is_retirement_final;
 use crate::rollback::cold_start::describe_cold_start_wait;
 use crate::rollback::describe_unheard_nodes;
@@ -19,6 +20,28 @@ use crate::state::{ClusterState, Node, Volume};
 pub fn iter_blockers<'a>(cluster: &'a ClusterState, node: &'a Node) -> impl Iterator<Item = Blocker> {
     (iter_blocker_causes(cluster, node).map(|(volume, cause)| build_blocker(cluster, volume, cause)))
         .chain(find_recovery_blocker(cluster, node))
+        .chain(iter_restore_blockers(cluster, node))
+}
+
+/// Returns the volumes that may fetch blocks from `node`, which is retired and runs. A retirement is never taken back,
+/// but whoever waits for it is about to stop the node.
+pub fn iter_restore_blockers<'a>(cluster: &'a ClusterState, node: &'a Node) -> impl Iterator<Item = Blocker> {
+    let is_source = node.get_state() == NodeState::Retired && node.is_reachable();
+    let volumes =
+        is_source.then_some(&node.index.volumes).into_iter().flatten().map(|id| &cluster.volumes[id]);
+    volumes
+        .filter(|volume| is_serving_restore(volume))
+        .map(|volume| build_restore_blocker(volume, &node.record.name))
+}
+
+pub fn build_restore_blocker(volume: &Volume, node_names: &str) -> Blocker {
+    Blocker {
+        volume: volume.get_record().name.clone(),
+        reason: Blocker::RESTORE_REASON.to_owned(),
+        message: format!(
+            "the volume serves during its restore, and may need {node_names} until that has ended"
+        ),
+    }
 }
 
 /// Returns the blocker of a drain that waits for records which only unheard nodes may have. Any volume can be in those.

@@ -97,7 +97,10 @@ impl Reconciler {
             ),
             Condition::NodesDrained { nodes, retire } => {
                 let expected = if *retire { NodeState::Retired } else { NodeState::Drained };
-                let waiting = self.list_waiting_nodes(nodes, |node| node.get_state() < expected)?;
+                let waiting = self.list_waiting_nodes(nodes, |node| {
+                    node.get_state() < expected
+                        || (*retire && super::blockers::iter_restore_blockers(cluster, node).next().is_some())
+                })?;
                 build_result(
                     waiting.len() as u64,
                     waiting.iter().flat_map(|node| iter_blockers(cluster, node)),

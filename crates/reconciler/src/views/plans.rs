@@ -58,8 +58,8 @@ impl Reconciler {
                     ("volume-unavailable", describe_volume(cluster, volume).unwrap_or_default())
                 }
                 StopEffect::InterruptedRestore => (
-                    "restore-in-progress",
-                    format!("the volume serves during its restore, and may need {lost} until that has ended"),
+                    api::Blocker::RESTORE_REASON,
+                    super::blockers::build_restore_blocker(volume, &lost).message,
                 ),
                 StopEffect::Outage(Shortfall::NoFullReplica) => (
                     "no-replica-left",

@@ -76,9 +76,11 @@ fn the_retired_sources_of_a_serving_restore_are_ok_to_stop_only_after_its_end() 
         world.wait_for_node_state(&[1, 2], NodeState::Retired)?;
         let answer = world.check_ok_to_stop(&[1, 2]).unwrap();
         assert_eq!(Vec::from_iter(answer.at_risk.iter().map(|risk| &*risk.reason)), ["restore-in-progress"]);
+        assert_eq!(world.list_retirement_blockers(1), Some(vec!["restore-in-progress".to_owned()]));
         world.set_copies_dropped(false);
         world.wait_for_volume(|volume| volume.replicas.iter().any(|replica| replica.role == Role::InSync))?;
         assert!(world.check_ok_to_stop(&[1, 2]).unwrap().ok);
+        assert_eq!(world.list_retirement_blockers(1), None);
         Ok(())
     });
 }
