@@ -89,7 +89,9 @@ impl Drop for Buffer {
         let Some(pool) = self.pool.upgrade() else { return };
         let size_bytes = size_of_val(&*self.pages);
         let mut pool = pool.lock();
-        if pool.free_bytes + size_bytes <= pool.max_free_bytes {
+        // A checkpoint frees many large buffers, while it allocates and frees a single page for each leaf.
+        let reserved_bytes = if self.pages.len() == 1 { 0 } else { pool.max_free_bytes / 8 };
+        if pool.free_bytes + size_bytes + reserved_bytes <= pool.max_free_bytes {
             pool.free_bytes += size_bytes;
             let pages = std::mem::take(&mut self.pages);
             pool.by_size_class[get_size_class(pages.len()).0].push(pages);

@@ -97,6 +97,32 @@ impl Group {
         })
     }
 
+    /// Returns the first region after `region` whose highest stamp may fail `is_skipped`, or the first of the next group.
+    pub fn find_unskipped_region(
+        &self,
+        region: u64,
+        is_skipped: impl Fn(SequenceNumber) -> bool,
+        devices: &Devices,
+        pins: &Pins,
+    ) -> u64 {
+        let first_index = region % GROUP_REGIONS + 1;
+        let pending_regions =
+            self.pending_regions.iter().filter(|(_, entry)| !is_skipped(entry.get_max_stamp()));
+        let pending_indexes = pending_regions.map(|(index, _)| u64::from(*index));
+        let end_index = pending_indexes.filter(|index| *index >= first_index).min().unwrap_or(GROUP_REGIONS);
+        let index = match self.base {
+            GroupBase::Zeros { stamp } if is_skipped(stamp) => end_index,
+            GroupBase::Page(pointer)
+                if let Ok(Some(page)) = devices.find_page(pins, PageKind::Group, pointer) =>
+            {
+                let get_stamp = |index: u64| Region::read_from(page, index as usize).get_max_stamp();
+                (first_index..end_index).find(|index| !is_skipped(get_stamp(*index))).unwrap_or(end_index)
+            }
+            GroupBase::Zeros { .. } | GroupBase::Page(_) => first_index,
+        };
+        region - region % GROUP_REGIONS + index
+    }
+
     pub fn set_region(&mut self, region: u64, entry: Region) {
         let index = (region % GROUP_REGIONS) as u8;
         match self.pending_regions.iter_mut().find(|(pending_index, _)| *pending_index == index) {

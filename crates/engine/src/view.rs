@@ -194,7 +194,10 @@ impl<'a> View<'a> {
         let unreadable = (Lookup::Found(SequenceNumber(0), Source::Corrupt), region_end);
         match group.find_region(region, self.devices, self.pins) {
             Err(key) => (Lookup::Missing(key, None), group_end),
-            Ok(entry) if is_skipped(entry.get_max_stamp()) => (Lookup::Skipped, region_end),
+            Ok(entry) if is_skipped(entry.get_max_stamp()) => {
+                let end = group.find_unskipped_region(region, is_skipped, self.devices, self.pins);
+                (Lookup::Skipped, end.saturating_mul(REGION_BLOCKS).min(blocks.end))
+            }
             Ok(Region::Zeros { stamp }) => (Lookup::Found(stamp, Source::Zeros), region_end),
             Ok(Region::SplitZeros { stamp, range_stamp, first_index, last_index }) => {
                 let (stamp, end_index) = match (blocks.start % REGION_BLOCKS) as u8 {

@@ -59,6 +59,14 @@ impl BlockEntry {
     }
 
     pub fn write_to(self, leaf: &mut [u8], index: usize) {
+        leaf.as_chunks_mut().0[index] = self.encode();
+    }
+
+    pub fn fill_leaf(self, leaf: &mut [u8]) {
+        leaf.as_chunks_mut().0.fill(self.encode());
+    }
+
+    fn encode(self) -> [u8; BLOCK_ENTRY_BYTES] {
         assert!(self.stamp <= MAX_STAMP, "stamp {} does not fit in a leaf", self.stamp);
         let content_bits = match self.content {
             BlockContent::Zeros => 0,
@@ -67,8 +75,7 @@ impl BlockEntry {
             }
             BlockContent::Corrupt => 2 << 126,
         };
-        leaf.as_chunks_mut::<BLOCK_ENTRY_BYTES>().0[index] =
-            (content_bits | u128::from(self.stamp.0)).to_le_bytes();
+        (content_bits | u128::from(self.stamp.0)).to_le_bytes()
     }
 
     pub fn get_address(self) -> Option<Address> {

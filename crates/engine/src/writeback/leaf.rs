@@ -36,21 +36,18 @@ pub struct LeafBuilder {
 impl LeafBuilder {
     pub fn new(context: &Context, map: MapId, old_entry: Region, old_leaf: Option<Bytes>) -> Self {
         let (mut page, is_changed) = (context.devices.io.pool.allocate(BLOCK_SIZE), old_leaf.is_none());
-        let fill_page = |page: &mut [u8], entry: BlockEntry| {
-            (0..REGION_BLOCKS as usize).for_each(|index| entry.write_to(page, index))
-        };
         match (old_entry, old_leaf) {
             (_, Some(old_leaf)) => page.copy_from_slice(&old_leaf),
             (Region::Zeros { stamp }, None) => {
-                fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros })
+                BlockEntry { stamp, content: BlockContent::Zeros }.fill_leaf(&mut page)
             }
             (Region::SplitZeros { stamp, range_stamp, first_index, last_index }, None) => {
-                fill_page(&mut page, BlockEntry { stamp, content: BlockContent::Zeros });
+                BlockEntry { stamp, content: BlockContent::Zeros }.fill_leaf(&mut page);
                 let entry = BlockEntry { stamp: range_stamp, content: BlockContent::Zeros };
                 (first_index..=last_index).for_each(|index| entry.write_to(&mut page, index.into()));
             }
             (Region::Leaf(_) | Region::Unreadable { .. }, None) => {
-                fill_page(&mut page, BlockEntry::UNREADABLE)
+                BlockEntry::UNREADABLE.fill_leaf(&mut page)
             }
         }
         Self {
@@ -163,9 +160,6 @@ impl LeafBuilder {
             BlockEntry { stamp, content: BlockContent::Stored { address, checksum } }
                 .write_to(&mut self.page, index);
         }
-        if let Some(region) = Region::from_zeroed_leaf(&self.page) {
-            return region;
-        }
         let (mut max_stamp, mut stored_block_count) = (SequenceNumber(0), 0);
         let (mut run, mut longest_run) = (Run::default(), Run::default());
         for (index, entry) in list_block_entries(&self.page).enumerate() {
@@ -185,6 +179,11 @@ impl LeafBuilder {
             if run.block_count > longest_run.block_count {
                 longest_run = run;
             }
+        }
+        if stored_block_count == 0
+            && let Some(region) = Region::from_zeroed_leaf(&self.page)
+        {
+            return region;
         }
         let page = devices.write_page(PageKind::Leaf, self.page);
         map.containers.insert(devices.containers.get_index(page.address));
