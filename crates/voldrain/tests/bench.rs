@@ -275,12 +275,22 @@ fn the_last_replica_of_some_volumes_crashes_and_they_resume_without_it() {
 
 #[test]
 fn each_kind_of_copy_is_measured_beside_a_control() {
-    for (kind, node) in [("catch-up", "node-0"), ("rebuild", "node-4"), ("balance", "node-4")] {
+    for (kind, node) in
+        [("catch-up", "node-0"), ("rebuild", "node-4"), ("loaded-rebuild", "node-4"), ("balance", "node-4")]
+    {
         let copy = &run_cycle(&format!("--nodes 5 --scenario copy --copy {kind} --control 500ms"))["copy"];
         assert!(copy["node"] == node && copy["is_finished"] == true, "{copy}");
         assert!(copy["copied_bytes"].as_u64() > Some(1 << 20), "{copy}");
         assert!(copy["control_write_p99_ms"].as_f64() > Some(0.0), "{copy}");
     }
+}
+
+#[test]
+fn fleet_rebuild_reports_how_the_replicas_were_spread() {
+    let copy = &run_cycle("--nodes 6 --scenario copy --copy fleet-rebuild --control 500ms")["copy"];
+    let get_count = |name: &str| copy["spread"][name].as_u64().unwrap();
+    assert!(copy["is_finished"] == true && get_count("destination_count") > 1, "{copy}");
+    assert!(get_count("max_destination_replica_count") < get_count("replica_count"), "{copy}");
 }
 
 const ROLLOUT_RUN: &str =

@@ -2,6 +2,7 @@
 //!
 //! The first node has a replica of every volume, so it carries all writes. The last node starts empty.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -22,6 +23,8 @@ const COPY_PHASE: &str = "copy";
 const COMPARED_VOLUME_COUNT: usize = 30;
 /// The part of `verify_interval` that is left for the set-up.
 const SETUP_ALLOWANCE: Duration = Duration::from_secs(20);
+const LARGE_NODE_SIZE: ByteSize = ByteSize::tib(20);
+const REBUILD_GOAL: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -31,6 +34,10 @@ pub enum CopyKind {
     CatchUp,
     /// The first node is killed, and all its replicas are rebuilt on the last
     Rebuild,
+    /// The same, but the last node has the replicas of half of the volumes from the start, so hosts wait for it
+    LoadedRebuild,
+    /// The first node is killed, and the controller spreads its replicas over all others
+    FleetRebuild,
     /// `rebalance --replicas` fills the last node
     Balance,
     /// The scheduled verification, as the first node's disk reads beyond those of the control. Not on tmpfs
@@ -48,6 +55,50 @@ pub struct CopyReport {
     pub is_finished: bool,
     pub write_p99_ms: f64,
     pub control_write_p99_ms: f64,
+    /// Only for `CopyKind::FleetRebuild`, in which `node` is the busiest destination.
+    pub spread: Option<RebuildSpread>,
+}
+
+/// How the replicas of a dead node were divided among the others.
+#[derive(Clone, Debug, Serialize)]
+pub struct RebuildSpread {
+    pub replica_count: usize,
+    pub destination_count: usize,
+    pub max_destination_replica_count: usize,
+}
+
+impl RebuildSpread {
+    /// Returns the spread and the busiest destination, if any volume has a new replica.
+    fn measure(previous_volumes: &[Volume], volumes: &[Volume]) -> Option<(Self, String)> {
+        let list_replicas = |volumes: &[Volume]| -> BTreeSet<(String, String)> {
+            let replicas = volumes
+                .iter()
+                .flat_map(|volume| volume.replicas.iter().map(move |replica| (volume, replica)));
+            let full_replicas = replicas.filter(|(_, replica)| !replica.is_delta);
+            full_replicas.map(|(volume, replica)| (replica.node.clone(), volume.name.clone())).collect()
+        };
+        let mut counts = BTreeMap::<String, usize>::new();
+        for (node, _) in list_replicas(volumes).difference(&list_replicas(previous_volumes)) {
+            *counts.entry(node.clone()).or_default() += 1;
+        }
+        let (node, &max_destination_replica_count) = counts.iter().max_by_key(|(_, count)| **count)?;
+        let (replica_count, destination_count) = (counts.values().sum(), counts.len());
+        Some((Self { replica_count, destination_count, max_destination_replica_count }, node.clone()))
+    }
+}
+
+impl std::fmt::Display for RebuildSpread {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { replica_count, destination_count, max_destination_replica_count: max_count } = *self;
+        let busiest_bytes = LARGE_NODE_SIZE.0 as f64 * max_count as f64 / replica_count as f64;
+        write!(
+            formatter,
+            "{replica_count} replicas went to {destination_count} nodes, at most {max_count} to one, which needs \
+             {:.0} MB/s to rebuild {LARGE_NODE_SIZE} in {}",
+            busiest_bytes / 1e6 / REBUILD_GOAL.as_secs_f64(),
+            humantime::format_duration(REBUILD_GOAL)
+        )
+    }
 }
 
 impl std::fmt::Display for CopyReport {
@@ -60,16 +111,23 @@ impl std::fmt::Display for CopyReport {
             self.bytes_per_second / 1e6,
             ByteSize(self.copied_bytes),
             if self.is_finished { "finished" } else { "unfinished" }
-        )
+        )?;
+        self.spread.iter().try_for_each(|spread| write!(formatter, "; {spread}"))
     }
 }
 
 /// Returns each volume's node indexes, target first.
-pub fn place_replicas(node_count: usize, volume_count: usize, random: &mut impl Rng) -> Vec<Vec<usize>> {
+pub fn place_replicas(
+    kind: CopyKind,
+    node_count: usize,
+    volume_count: usize,
+    random: &mut impl Rng,
+) -> Vec<Vec<usize>> {
     let source_count = node_count - 2;
     let place_volume = |index: usize| {
         let follower = (index + random.random_range(1..source_count)) % source_count;
-        vec![1 + index % source_count, 1 + follower, 0]
+        let is_on_last = kind == CopyKind::LoadedRebuild && index / source_count % 2 == 1;
+        vec![1 + index % source_count, 1 + follower, if is_on_last { node_count - 1 } else { 0 }]
     };
     (0..volume_count).map(place_volume).collect()
 }
@@ -126,8 +184,8 @@ impl Run<'_> {
                 self.load.write_blocks(vec![Some(set); volumes.len()]).await?;
                 sleep(args.warm_up).await;
             }
-            CopyKind::Rebuild => drop(client.cordon(&build_label(sources)).await?),
-            CopyKind::Balance => {}
+            CopyKind::Rebuild | CopyKind::LoadedRebuild => drop(client.cordon(&build_label(sources)).await?),
+            CopyKind::Balance | CopyKind::FleetRebuild => {}
             CopyKind::Verify => {
                 let interval = get_verify_interval(args);
                 let control_start = creation_period.end + interval - args.fault.control;
@@ -153,7 +211,7 @@ impl Run<'_> {
         if let Some(outage) = outage.take() {
             testbed.end_outage(outage, &args.restart).await?;
             initial_bytes = 0;
-        } else if kind == CopyKind::Rebuild {
+        } else if matches!(kind, CopyKind::Rebuild | CopyKind::LoadedRebuild | CopyKind::FleetRebuild) {
             outage = Some(testbed.begin_outage(first, Outage::Kill, &args.restart).await?);
             // The pause of the failover is no cost of the copy.
             self.sample_during(args.warm_up).await;
@@ -166,7 +224,7 @@ impl Run<'_> {
                 client.uncordon(&build_label(first)).await?;
                 Some(Condition::NodesInSync { nodes: first.to_vec() })
             }
-            CopyKind::Rebuild => {
+            CopyKind::Rebuild | CopyKind::LoadedRebuild | CopyKind::FleetRebuild => {
                 client.evacuate(&EvacuateRequest { nodes: first.to_vec(), cancel: false }).await?;
                 Some(Condition::NodesEvacuated { nodes: first.to_vec() })
             }
@@ -189,7 +247,14 @@ impl Run<'_> {
         if is_finished {
             sleep(2 * HEARTBEAT_INTERVAL).await;
         }
-        let increase = self.count_copied_bytes(receiver).await?.saturating_sub(initial_bytes);
+        let (spread, receiver) = match RebuildSpread::measure(&volumes, &self.list_volumes().await?) {
+            Some((spread, node)) if kind == CopyKind::FleetRebuild => {
+                initial_bytes = 0;
+                (Some(spread), node)
+            }
+            _ => (None, receiver.clone()),
+        };
+        let increase = self.count_copied_bytes(&receiver).await?.saturating_sub(initial_bytes);
         let copied_bytes = increase.saturating_sub((control_rate * duration_s) as u64);
         self.copy = Some(CopyReport {
             kind,
@@ -200,6 +265,7 @@ impl Run<'_> {
             is_finished,
             write_p99_ms: 0.0,
             control_write_p99_ms: 0.0,
+            spread,
         });
         drop(outage);
         ensure!(

@@ -130,7 +130,7 @@ async fn run_scenario(args: &CycleArgs, testbed: &Testbed) -> Result<Report> {
         |nodes: &Vec<usize>| nodes.iter().map(|node| locations[*node].node.clone()).collect::<Vec<_>>();
     let overlapped_waves = if cordon.is_some() { &[] } else { &waves[..] };
     let placements = match args.scenario {
-        Scenario::Copy => copy::place_replicas(locations.len(), volume_count, &mut random),
+        Scenario::Copy => copy::place_replicas(args.copy, locations.len(), volume_count, &mut random),
         _ => layout::place_replicas(&locations, layout, overlapped_waves, volume_count, &mut random)?,
     };
     // Hosts take consecutive volumes, so that a host's volumes do not share a target node.
