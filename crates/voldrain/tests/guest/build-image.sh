@@ -27,7 +27,7 @@ build_kernel() {
     mkdir -p "$initramfs"/{dev,root,lib/modules/"$release"}
     cp build/busybox/bin/busybox "$initramfs"
     local patterns=(crypto lib block 'net/(9p|core|tls|handshake|ipv4/(inet|tcp)_diag)' 'fs/(9p|ext4|xfs|overlayfs|jbd2|netfs|fscache|configfs|mbcache)'
-        'drivers/(nvme|virtio|block/brd|block/loop|block/virtio_blk|net/virtio_net|net/net_failover)')
+        'drivers/(nvme|virtio|md/dm-mod|md/dm-crypt|block/brd|block/loop|block/virtio_blk|net/virtio_net|net/net_failover)')
     find "$modules" -type f -regextype posix-extended -regex ".*/kernel/($(IFS='|' && echo "${patterns[*]}"))[/.].*" \
         -exec cp -t "$initramfs/lib/modules/$release" '{}' +
     find "$initramfs" -name '*.ko.xz' -exec build/busybox/bin/busybox unxz '{}' +
@@ -36,7 +36,7 @@ build_kernel() {
     {
         echo '#!/busybox sh'
         for module in crc32c_generic sha256_generic sha512_generic virtio_pci virtio_blk virtio_net \
-            9pnet_virtio 9p ext4 xfs overlay loop brd tcp_diag nvme-tcp nvmet-tcp; do
+            9pnet_virtio 9p ext4 xfs overlay loop brd tcp_diag nvme-tcp nvmet-tcp aes_generic ecb xts dm-crypt; do
             echo "/busybox modprobe $module"
         done
         echo '/busybox mount -t devtmpfs devtmpfs /dev'
