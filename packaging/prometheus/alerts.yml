@@ -73,6 +73,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A rollout has stopped, and its wave may still be retired. Run `voldrain rollout status`.
+      - alert: VoldrainNodeUnpatched
+        expr: max(voldrain_nodes_unpatched) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A rollout has left {{ $value }} nodes unpatched. Run `voldrain status`."
       - alert: VoldrainRolloutHeld
         expr: max(voldrain_rollouts_held{reason=~"unhealthy-node|redundancy|pause|latency|blocked"}) > 0
         for: 10m

@@ -161,3 +161,15 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: 90% of the capacity is allocated. Add nodes.
+  - name: a node that a rollout left behind alerts until it is patched
+    interval: 1m
+    input_series:
+      - {series: voldrain_nodes_unpatched, values: 2x10 0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: VoldrainNodeUnpatched
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A rollout has left 2 nodes unpatched. Run `voldrain status`.
+      - {eval_time: 15m, alertname: VoldrainNodeUnpatched, exp_alerts: []}

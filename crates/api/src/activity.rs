@@ -87,9 +87,12 @@ pub struct VolumeActivity {
     pub replicas: Vec<ReplicaLatency>,
     /// Set if a mean latency is at least 20 ms or the longest wait is at least 100 ms, or if the target's node stalls.
     pub slowness: Option<Slowness>,
-    /// Its newest and longest waits of the last day, longest first. Rankings omit them.
+    /// Its longest waits of the last week, longest first. Rankings omit them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub long_waits: Vec<crate::LongWait>,
+    /// What its target's replica stores, without snapshots. Rankings omit it, as does a node of release 0.4.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub used_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -29,7 +29,7 @@ pub const DEFAULT_RANKING_SIZE: usize = 20;
 pub const MAX_PAGE_SIZE: usize = 10_000;
 /// The longest wait within one HTTP request.
 pub const MAX_WAIT: Duration = Duration::from_secs(60);
-/// The event log drops its oldest entries beyond this count.
+/// A watch can replay this many events. Listings also have the older ones of a week.
 pub const MAX_EVENT_COUNT: usize = 20_000;
 /// It also keeps this many of the operators' actions on volumes, of their other actions, and of the nodes' events.
 pub const MAX_RETAINED_EVENT_COUNT: usize = 4096;

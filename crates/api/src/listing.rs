@@ -65,6 +65,8 @@ pub struct EventQuery {
     pub kind: Option<String>,
     /// Only events at or after this Unix time.
     pub since_ms: Option<u64>,
+    /// Only events at or before this Unix time.
+    pub until_ms: Option<u64>,
     /// Only the events that name a volume, or only those that do not.
     pub has_volume: Option<bool>,
     /// Starts after this sequence number.
@@ -72,6 +74,19 @@ pub struct EventQuery {
     /// Only this many of the newest matching events, in one page.
     pub last: Option<usize>,
     pub limit: Option<usize>,
+}
+
+impl EventQuery {
+    /// Applies the filters and `after`.
+    pub fn matches(&self, event: &crate::Event) -> bool {
+        self.after.is_none_or(|sequence| event.sequence > sequence)
+            && (self.node.is_none() || self.node == event.node)
+            && (self.volume.is_none() || self.volume == event.volume)
+            && self.kind.as_ref().is_none_or(|kind| *kind == event.kind)
+            && self.since_ms.is_none_or(|time_ms| event.time_ms >= time_ms)
+            && self.until_ms.is_none_or(|time_ms| event.time_ms <= time_ms)
+            && self.has_volume.is_none_or(|has_volume| has_volume == event.volume.is_some())
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

@@ -27,6 +27,7 @@ const WORKER_THREAD_COUNT: usize = 2;
 const STREAM_THREAD_COUNT: usize = 4;
 /// All nodes connect at once after an election.
 const LISTEN_BACKLOG: u32 = 4096;
+const SAVE_TIMEOUT: Duration = Duration::from_millis(500);
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a standby reports a node's attempt to connect. The search after an election ends well before the new leader
 /// looks for missing nodes.
@@ -214,7 +215,7 @@ impl Supervisor {
                 error = leadership.flush_until_lost() => Err(error),
                 never = self.maintenance.compact_periodically(self.config.compaction_interval) => match never {},
                 reason = self.wait_for_resignation(&limits) => Err(StoreError::Resigned(reason)),
-                () = self.wait_for_stop() => Ok(()),
+                () = self.prepare_stop() => Ok(()),
             };
             match result {
                 Err(error @ (StoreError::Deposed | StoreError::Unavailable(_))) => {
@@ -242,6 +243,15 @@ impl Supervisor {
 
     async fn wait_for_stop(&self) {
         _ = self.stop.clone().wait_for(|should_stop| *should_stop).await;
+    }
+
+    /// Waits for the request to stop, and then saves the newest waits, which a patch night's restart would erase.
+    async fn prepare_stop(&self) {
+        self.wait_for_stop().await;
+        let role = self.role.borrow().clone();
+        if let Role::Leader(leader) = role {
+            _ = timeout(SAVE_TIMEOUT, leader.get_history().save_changes(Duration::ZERO)).await;
+        }
     }
 
     /// Returns why this controller should not lead, once `limits` allow it.

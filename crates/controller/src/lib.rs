@@ -7,6 +7,7 @@ mod activity;
 mod certificates;
 mod config;
 mod daemon;
+mod history;
 mod http;
 mod leader;
 mod listener;

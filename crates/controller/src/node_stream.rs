@@ -125,6 +125,7 @@ async fn receive_messages(
         if let (NodeMessage::Heartbeat(statistics), Some(node)) = (&mut message, admitted_node.get()) {
             let shards = std::mem::take(&mut statistics.shard_activities);
             leader.get_activity().record_heartbeat(Instant::now(), *node, shards, statistics.disk_latency);
+            leader.get_activity().record_used_bytes(std::mem::take(&mut statistics.volume_used_bytes));
             leader.get_activity().record_long_waits(
                 Instant::now(),
                 *node,

@@ -94,6 +94,10 @@ impl Change {
         if matches!(self.content, Content::Logged(_)) { get_length(&self.blocks) } else { 0 }
     }
 
+    fn get_bypassed_block_count(&self) -> u64 {
+        if matches!(self.content, Content::Bypassed { .. }) { get_length(&self.blocks) } else { 0 }
+    }
+
     /// Adds the addresses that the change owns to `freed`.
     pub fn discard(self, freed: &mut Vec<Range<Address>>) {
         if let Content::Bypassed { address, .. } = self.content {
@@ -108,6 +112,7 @@ pub struct ChangeMap {
     /// Keyed by the end of the block range.
     changes: BTreeMap<u64, Change>,
     logged_block_count: u64,
+    bypassed_block_count: u64,
     /// An estimate of the leaves and group pages that writeback will write.
     page_count: u64,
 }
@@ -119,6 +124,10 @@ impl ChangeMap {
 
     pub fn get_logged_block_count(&self) -> u64 {
         self.logged_block_count
+    }
+
+    pub fn get_data_block_count(&self) -> u64 {
+        self.logged_block_count + self.bypassed_block_count
     }
 
     /// Returns the number of new blocks that writeback may need.
@@ -210,6 +219,7 @@ impl ChangeMap {
 
     fn add_disjoint_change(&mut self, change: Change) {
         self.logged_block_count += change.get_logged_block_count();
+        self.bypassed_block_count += change.get_bypassed_block_count();
         self.changes.insert(change.blocks.end, change);
     }
 
@@ -218,6 +228,7 @@ impl ChangeMap {
         let key = self.find_changes(blocks.clone()).next()?.blocks.end;
         let change = self.changes.remove(&key)?;
         self.logged_block_count -= change.get_logged_block_count();
+        self.bypassed_block_count -= change.get_bypassed_block_count();
         if blocks.start <= change.blocks.start && change.blocks.end <= blocks.end {
             return Some(change);
         }

@@ -331,6 +331,7 @@ impl NodeCore {
             messages.push(NodeMessage::Heartbeat(NodeStatistics {
                 sent_at: self.processed_at,
                 volume_loads,
+                volume_used_bytes: self.outbox.take_volume_used_bytes(),
                 shard_activities: self.outbox.take_shard_activities(),
                 long_waits: self.outbox.take_long_waits(),
                 health_samples: self.outbox.take_health_samples(),

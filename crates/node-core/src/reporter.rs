@@ -17,6 +17,7 @@ pub struct ShardReport {
     pub snapshot_number: u64,
     pub report: Report,
     pub volume_loads: Vec<(VolumeId, u32)>,
+    pub volume_used_bytes: Vec<(VolumeId, u64)>,
     /// Set at the end of a sample.
     pub activity: Option<Vec<TargetActivity>>,
     pub long_waits: Vec<LongWait>,

@@ -129,6 +129,8 @@ pub struct LabelDetails {
     pub owner: String,
     pub reason: Option<String>,
     pub created_at_ms: u64,
+    /// The node's run, if that was offline without having reported SIGTERM when the label was added.
+    pub crashed_run: Option<RunId>,
 }
 
 pub(crate) fn hash_identity_key(hello: &Hello) -> Option<bytes::Bytes> {

@@ -187,6 +187,9 @@ pub trait ReplicaStore {
     /// Returns, as of the last writeback, the space of the versions whose newest snapshot is `snapshot`.
     fn get_snapshot_bytes(&self, replica: ReplicaId, snapshot: SequenceNumber) -> u64;
 
+    /// Returns the space of the replica's current blocks. An overwritten one counts twice until the next checkpoint.
+    fn get_used_bytes(&self, replica: ReplicaId) -> u64;
+
     /// Returns a part of `blocks` outside which every committed block is zeros. It reads nothing from the disk, so that
     /// part may have zeros too.
     fn find_nonzero_blocks(&self, replica: ReplicaId, blocks: Range<u64>) -> Range<u64>;

@@ -109,6 +109,10 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
         self.get_store(replica).get_snapshot_bytes(replica, snapshot)
     }
 
+    fn get_used_bytes(&self, replica: ReplicaId) -> u64 {
+        self.get_store(replica).get_used_bytes(replica)
+    }
+
     fn find_nonzero_blocks(&self, replica: ReplicaId, blocks: Range<u64>) -> Range<u64> {
         self.get_store(replica).find_nonzero_blocks(replica, blocks)
     }

@@ -88,6 +88,7 @@ async fn describe_volume(context: &Context, name: String) -> Result<()> {
                 "Size",
                 format!("{} in {}-byte blocks", format_size(volume.size_bytes), volume.logical_block_size),
             ),
+            ("Used", format_list(activity.used_bytes.map(format_size))),
             ("Health", volume.health.to_string()),
             ("Target", format!("{} in epoch {}", volume.target_node, volume.epoch)),
             ("Replica count", volume.replica_count.to_string()),

@@ -1,6 +1,6 @@
 //! `get`: listings, their filters and `--watch`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -116,6 +116,9 @@ pub enum GetCommand {
         /// Only events since this time, such as 2027-01-09T22:00:00Z, or of the last 30m
         #[arg(long, value_name = "TIME|DURATION", value_parser = parse_past_time)]
         since: Option<u64>,
+        /// Only events until this time, or until this long ago
+        #[arg(long, value_name = "TIME|DURATION", value_parser = parse_past_time)]
+        until: Option<u64>,
         /// Only this many of the newest events
         #[arg(long, value_name = "COUNT")]
         last: Option<usize>,
@@ -228,8 +231,9 @@ impl GetCommand {
                     format_rows(&drains) + &sections.collect::<String>()
                 })
             }
-            Self::Events { options, kind, since, last } => {
-                let mut query = EventQuery { kind, since_ms: since, last, ..EventQuery::default() };
+            Self::Events { options, kind, since, until, last } => {
+                let mut query =
+                    EventQuery { kind, since_ms: since, until_ms: until, last, ..EventQuery::default() };
                 options
                     .print_listing(output, async || list_events(&client, &options.names, &mut query).await)
                     .await
@@ -338,13 +342,24 @@ async fn list_events(
     names: &[String],
     query: &mut EventQuery,
 ) -> Result<Vec<Event>, ClientError> {
-    // The controller cannot match a name as either a node or a volume, so that filter runs here.
-    let last = query.last.filter(|_| names.is_empty());
-    let mut events = client.list_events(&EventQuery { last, ..query.clone() }).await?;
-    query.after = events.last().map(|event| event.sequence).or(query.after);
-    if !names.is_empty() {
-        events.retain(|event| event.node.iter().chain(&event.volume).any(|name| names.contains(name)));
-    }
+    let mut events = match names {
+        [] => client.list_events(query).await?,
+        // A name may be a node's or a volume's. The calls end at one event, from which a watch continues.
+        _ => {
+            let newest = client.list_events(&EventQuery { last: Some(1), ..EventQuery::default() }).await?;
+            let last_sequence = newest.last().map_or(0, |event| event.sequence);
+            let mut events = BTreeMap::new();
+            for name in names.iter().map(|name| Some(name.clone())) {
+                for (node, volume) in [(name.clone(), None), (None, name)] {
+                    let matches = client.list_events(&EventQuery { node, volume, ..query.clone() }).await?;
+                    events.extend(matches.into_iter().map(|event| (event.sequence, event)));
+                }
+            }
+            query.after = Some(last_sequence);
+            events.into_values().filter(|event| event.sequence <= last_sequence).collect()
+        }
+    };
+    query.after = query.after.max(events.last().map(|event| event.sequence));
     if let Some(count) = query.last.take() {
         events.drain(..events.len().saturating_sub(count));
     }

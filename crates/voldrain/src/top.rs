@@ -1,7 +1,6 @@
 //! `top`, and the latency part of `describe`.
 
 use std::io::IsTerminal;
-use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -11,7 +10,7 @@ use voldrain_api::{
 };
 use voldrain_types::ACTIVITY_INTERVAL;
 
-use crate::context::Context;
+use crate::context::{Context, parse_past_time};
 use crate::output::{
     OutputFormat, TableRow, format_list, format_rows, format_size, format_time, print_message, write_stdout,
 };
@@ -27,12 +26,20 @@ pub enum TopCommand {
     /// The nodes, with the latency of their targets, their replicas and their disks
     #[command(after_help = "Example:\n  voldrain top nodes --sort latency")]
     Nodes(TopOptions),
-    /// The longest requests of the last day, and what they waited for
-    #[command(after_help = "Example:\n  voldrain top waits --since 10m --node node-3")]
+    /// The longest requests of the last week, and what they waited for
+    #[command(
+        after_help = "Examples:\n  voldrain top waits --since 10m --node node-3\n  voldrain top waits --volume db-1 --since 2027-01-10T02:10:00Z --until 2027-01-10T02:15:00Z"
+    )]
     Waits {
-        /// Only the waits that ended within this time, such as 10m
-        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-        since: Option<Duration>,
+        /// Only the waits of this volume
+        #[arg(long)]
+        volume: Option<String>,
+        /// Only the waits that ended since this time, such as 2027-01-09T22:00:00Z, or in the last 10m
+        #[arg(long, value_name = "TIME|DURATION", value_parser = parse_past_time)]
+        since: Option<u64>,
+        /// Only the waits that had begun by this time, or this long ago
+        #[arg(long, value_name = "TIME|DURATION", value_parser = parse_past_time)]
+        until: Option<u64>,
         /// Only the waits that name this node as their cause
         #[arg(long, value_name = "NODE")]
         node: Option<String>,
@@ -70,10 +77,9 @@ impl TopCommand {
             Self::Nodes(options) => {
                 options.show_ranking(context, async |query| client.rank_nodes(query).await).await
             }
-            Self::Waits { since, node, limit } => {
-                let now = SystemTime::UNIX_EPOCH.elapsed()?;
-                let since_ms = since.map(|duration| now.saturating_sub(duration).as_millis() as u64);
-                let query = LongWaitQuery { node, since_ms, limit: Some(limit), ..Default::default() };
+            Self::Waits { volume, since, until, node, limit } => {
+                let query =
+                    LongWaitQuery { volume, node, since_ms: since, until_ms: until, limit: Some(limit) };
                 context.output.print_rows(&client.list_long_waits(&query).await?)
             }
         }

@@ -115,6 +115,8 @@ monitoring:
   labels: {}
   # A Secret with ca.crt, tls.crt and tls.key of a read-only identity. Without it only nodes are scraped.
   controllerSecret: ""
+  # Also scrapes up to seven series for each volume, labelled by its claim. It needs controllerSecret.
+  volumeMetrics: false
 
 sidecars:
   provisioner: registry.k8s.io/sig-storage/csi-provisioner:v6.4.1

@@ -1,7 +1,7 @@
 //! A consistent view of all nodes' reports, in the API's types.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -194,6 +194,7 @@ impl FleetActivity {
                 .collect(),
             slowness: diagnose_volume(self, node, target),
             long_waits: Vec::new(),
+            used_bytes: None,
         }
     }
 
@@ -203,6 +204,15 @@ impl FleetActivity {
             .find(|(node, target)| target.volume_name == name && self.nodes[node].name == target_node)
             .map(|(node, target)| self.describe_target(node, target))
             .unwrap_or(VolumeActivity { name, target_node, ..Default::default() })
+    }
+
+    /// Returns the requests of each active volume, by its name. After a move, two targets may have had some.
+    pub fn summarize_volumes(&self) -> HashMap<&str, RequestActivity> {
+        let mut targets = HashMap::<_, Vec<_>>::new();
+        for (_, target) in self.iter_targets() {
+            targets.entry(target.volume_name.as_str()).or_default().push(target);
+        }
+        targets.into_iter().map(|(name, targets)| (name, summarize_requests(targets))).collect()
     }
 
     pub fn rank_volumes(

@@ -1,7 +1,8 @@
 //! The newest latency reports of the nodes, and the rankings and diagnoses that follow from them.
 //!
 //! The node streams write here and the API reads here, so none of this work runs on the reconciler's
-//! thread, where it would delay failovers. Nothing is stored: a new leader has it all after one report.
+//! thread, where it would delay failovers. Only `History` stores the waits: a new leader has the rest after
+//! one report.
 
 mod diagnosis;
 mod fleet;
@@ -13,13 +14,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
 use voldrain_api::LongWaitQuery;
+use voldrain_reconciler::{RecordKey, Transaction};
 use voldrain_types::{
     ACTIVITY_INTERVAL, ACTIVITY_WINDOW, DiskLatency, LongWait, NodeId, ShardActivity, TargetActivity,
+    VolumeId,
 };
 
 pub use self::fleet::{FleetActivity, SlowVolumeCounts};
 use self::waits::WaitHistory;
+pub use self::waits::describe_wait_cause;
 
 /// A shard's report is ignored at this age, because its node hangs or is cut off.
 const REPORT_LIFETIME: Duration = ACTIVITY_INTERVAL.saturating_mul(3);
@@ -50,6 +55,7 @@ impl NodeReports {
 pub struct ActivityStore {
     nodes: Mutex<BTreeMap<NodeId, NodeReports>>,
     waits: Mutex<WaitHistory>,
+    used_bytes: Mutex<FxHashMap<VolumeId, u64>>,
 }
 
 impl ActivityStore {
@@ -99,8 +105,14 @@ impl ActivityStore {
     }
 
     /// Keeps the waits of a deleted volume from another of its name. A node may report some after the deletion.
-    pub fn observe_events(&self, events: &[voldrain_api::Event]) {
-        let events = events.iter().filter(|event| matches!(event.kind.as_str(), "create" | "delete"));
+    pub fn observe_transaction(&self, transaction: &Transaction) {
+        for key in &transaction.deletes {
+            if let RecordKey::Volume(id) = key {
+                self.lock_used_bytes().remove(id);
+            }
+        }
+        let events =
+            transaction.events.iter().filter(|event| matches!(event.kind.as_str(), "create" | "delete"));
         for name in events.filter_map(|event| event.volume.as_ref()) {
             self.waits.lock().expect("no holder of the lock panics").remove_volume(name);
         }
@@ -113,11 +125,36 @@ impl ActivityStore {
         limit: usize,
     ) -> Vec<voldrain_api::LongWait> {
         let task = tokio::task::spawn_blocking(move || {
-            let names =
-                self.lock_nodes().iter().map(|(node, reports)| (*node, reports.name.clone())).collect();
+            let names = self.list_node_names();
             self.waits.lock().expect("no holder of the lock panics").list_waits(&query, limit, &names)
         });
         task.await.expect("listing the waits does not panic")
+    }
+
+    fn list_node_names(&self) -> BTreeMap<NodeId, String> {
+        self.lock_nodes().iter().map(|(node, reports)| (*node, reports.name.clone())).collect()
+    }
+
+    /// Returns the `limit` longest waits that are at least `min_age` old and that no earlier call has returned.
+    pub fn take_unsaved_waits(
+        &self,
+        now: Instant,
+        min_age: Duration,
+        limit: usize,
+    ) -> Vec<voldrain_api::LongWait> {
+        let (Some(time), names) = (now.checked_sub(min_age), self.list_node_names()) else {
+            return Vec::new();
+        };
+        self.waits.lock().expect("no holder of the lock panics").take_unsaved_waits(time, limit, &names)
+    }
+
+    pub fn record_used_bytes(&self, used_bytes: Vec<(VolumeId, u64)>) {
+        self.lock_used_bytes().extend(used_bytes);
+    }
+
+    /// Has what each volume's target has last reported to this leader.
+    pub fn lock_used_bytes(&self) -> MutexGuard<'_, FxHashMap<VolumeId, u64>> {
+        self.used_bytes.lock().expect("no holder of the lock panics")
     }
 
     /// A request waits in its socket while the target's process does not run, where no target times it. Returns
@@ -130,7 +167,8 @@ impl ActivityStore {
         let mut waits = Vec::new();
         for NodeReports { name, shards, latest_pause, .. } in nodes {
             let Some((_, pause)) = latest_pause else { continue };
-            let (cause, message) = waits::describe_cause(pause.source.cause, &name, &name);
+            let cause = waits::convert_cause(pause.source.cause);
+            let message = describe_wait_cause(cause, &name, &name);
             let targets = shards.values().flat_map(|(_, targets)| targets.iter());
             waits.extend(targets.map(|target| voldrain_api::LongWait {
                 volume: target.volume_name.clone(),

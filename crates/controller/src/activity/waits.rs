@@ -1,7 +1,8 @@
-//! The long waits that nodes have reported: for each volume the newest few and the longest few of the last day.
+//! The long waits that nodes have reported: for each volume the newest few and the longest few of the last hour.
+//! `History` saves them for longer.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -10,8 +11,10 @@ use voldrain_types::{LongWait, NodeId, WaitCause, WaitSource};
 
 /// How many of a volume's newest waits are kept, and how many of its longest.
 const WAIT_COUNT: usize = 4;
+/// A volume at its rate limit waits all the time, so one such wait is saved in each such period.
+const RATE_LIMIT_PERIOD_MS: u64 = 60_000;
 const MAX_PAUSE_COUNT: usize = 64;
-const RETENTION: Duration = Duration::from_secs(24 * 3600);
+const RETENTION: Duration = Duration::from_secs(3600);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
@@ -19,6 +22,7 @@ pub(super) struct ReportedWait {
     received_at: Instant,
     target_node: NodeId,
     wait: LongWait,
+    needs_saving: bool,
 }
 
 #[derive(Default)]
@@ -28,6 +32,8 @@ pub(super) struct WaitHistory {
     /// When each node did not run, in milliseconds since the Unix epoch, oldest first.
     pauses: BTreeMap<NodeId, VecDeque<Range<u64>>>,
     swept_at: Option<Instant>,
+    /// Has at least the volumes with a wait that needs saving.
+    unsaved_volumes: HashSet<String>,
 }
 
 fn get_time_range(wait: &LongWait) -> Range<u64> {
@@ -55,12 +61,18 @@ impl WaitHistory {
                 pauses.push_back(get_time_range(&wait));
                 continue;
             };
+            self.unsaved_volumes.insert(name.clone());
             let waits = self.volumes.entry(name).or_default();
+            let find_period = |wait: &LongWait| {
+                (wait.source.cause == WaitCause::RateLimit).then_some(wait.ended_at_ms / RATE_LIMIT_PERIOD_MS)
+            };
+            let needs_saving = find_period(&wait)
+                .is_none_or(|period| waits.iter().all(|other| find_period(&other.wait) != Some(period)));
             if waits.len() == 2 * WAIT_COUNT {
                 let shortest = (0..=WAIT_COUNT).min_by_key(|index| get_rank(&waits[*index].wait));
                 waits.remove(shortest.expect("the range is not empty"));
             }
-            waits.push(ReportedWait { received_at: now, target_node, wait });
+            waits.push(ReportedWait { received_at: now, target_node, wait, needs_saving });
         }
     }
 
@@ -104,39 +116,88 @@ impl WaitHistory {
             waits.truncate(limit);
         }
         waits.sort_unstable_by_key(get_key);
+        waits.into_iter().map(|(volume, reported)| self.describe_wait(volume, reported, names)).collect()
+    }
+
+    /// Returns the `limit` highest-ranked waits that have arrived by `time` and that no earlier call has returned.
+    pub fn take_unsaved_waits(
+        &mut self,
+        time: Instant,
+        limit: usize,
+        names: &BTreeMap<NodeId, String>,
+    ) -> Vec<api::LongWait> {
+        let volumes = &self.volumes;
+        (self.unsaved_volumes)
+            .retain(|name| volumes.get(name).is_some_and(|waits| waits.iter().any(|wait| wait.needs_saving)));
+        let mut candidates = Vec::from_iter(self.unsaved_volumes.iter().flat_map(|name| {
+            let waits = volumes[name].iter().enumerate();
+            let due_waits =
+                waits.filter(|(_, reported)| reported.needs_saving && reported.received_at <= time);
+            due_waits.map(move |(index, reported)| (Reverse(get_rank(&reported.wait)), name, index))
+        }));
+        if candidates.len() > limit {
+            candidates.select_nth_unstable(limit);
+            candidates.truncate(limit);
+        }
+        let mut waits = Vec::new();
+        for (_, name, index) in candidates {
+            self.volumes.get_mut(name).expect("a candidate has a volume")[index].needs_saving = false;
+            waits.push(self.describe_wait(name, &self.volumes[name][index], names));
+        }
+        waits
+    }
+
+    fn describe_wait(
+        &self,
+        volume: &str,
+        reported: &ReportedWait,
+        names: &BTreeMap<NodeId, String>,
+    ) -> api::LongWait {
         let get_name = |node| names.get(&node).cloned().unwrap_or_else(|| format!("#{node}"));
-        let describe_wait = |(volume, ReportedWait { target_node, wait, .. }): (&String, &ReportedWait)| {
-            let source = self.refine_source(wait);
-            let (target_node, node) = (get_name(*target_node), get_name(source.node));
-            let (cause, message) = describe_cause(source.cause, &target_node, &node);
-            api::LongWait {
-                volume: volume.clone(),
-                target_node,
-                ended_at_ms: wait.ended_at_ms,
-                duration_us: wait.duration.as_micros() as u64,
-                is_read: wait.is_read,
-                request_count: wait.request_count,
-                cause,
-                node,
-                message,
-            }
-        };
-        waits.into_iter().map(describe_wait).collect()
+        let (wait, source) = (&reported.wait, self.refine_source(&reported.wait));
+        let (target_node, node) = (get_name(reported.target_node), get_name(source.node));
+        let cause = convert_cause(source.cause);
+        api::LongWait {
+            volume: volume.to_owned(),
+            message: describe_wait_cause(cause, &target_node, &node),
+            target_node,
+            ended_at_ms: wait.ended_at_ms,
+            duration_us: wait.duration.as_micros() as u64,
+            is_read: wait.is_read,
+            request_count: wait.request_count,
+            cause,
+            node,
+        }
     }
 }
 
-pub(super) fn describe_cause(cause: WaitCause, target_node: &str, node: &str) -> (api::WaitCause, String) {
+pub(super) fn convert_cause(cause: WaitCause) -> api::WaitCause {
     match cause {
-        WaitCause::Unknown => (api::WaitCause::Unknown, format!("an unknown cause on {node}")),
-        WaitCause::RateLimit => (api::WaitCause::RateLimit, "the volume's rate limit".to_owned()),
-        WaitCause::Memory => (api::WaitCause::Memory, format!("the buffer memory of {node}")),
-        WaitCause::Host => (api::WaitCause::Host, format!("the host's data or its reply to {node}")),
-        WaitCause::Activation => (api::WaitCause::Activation, format!("the target on {node} to serve")),
-        WaitCause::Queue => (api::WaitCause::Queue, format!("other requests to {node}")),
-        WaitCause::Disk => (api::WaitCause::Disk, format!("the disk of {node}")),
-        WaitCause::Link => (api::WaitCause::Link, format!("the link from {target_node} to {node}")),
-        WaitCause::Peer => (api::WaitCause::Peer, format!("the disk of {node} or the link to it")),
-        WaitCause::Process => (api::WaitCause::Process, format!("the process of {node}, which did not run")),
+        WaitCause::Unknown => api::WaitCause::Unknown,
+        WaitCause::RateLimit => api::WaitCause::RateLimit,
+        WaitCause::Memory => api::WaitCause::Memory,
+        WaitCause::Host => api::WaitCause::Host,
+        WaitCause::Activation => api::WaitCause::Activation,
+        WaitCause::Queue => api::WaitCause::Queue,
+        WaitCause::Disk => api::WaitCause::Disk,
+        WaitCause::Link => api::WaitCause::Link,
+        WaitCause::Peer => api::WaitCause::Peer,
+        WaitCause::Process => api::WaitCause::Process,
+    }
+}
+
+pub fn describe_wait_cause(cause: api::WaitCause, target_node: &str, node: &str) -> String {
+    match cause {
+        api::WaitCause::Unknown => format!("an unknown cause on {node}"),
+        api::WaitCause::RateLimit => "the volume's rate limit".to_owned(),
+        api::WaitCause::Memory => format!("the buffer memory of {node}"),
+        api::WaitCause::Host => format!("the host's data or its reply to {node}"),
+        api::WaitCause::Activation => format!("the target on {node} to serve"),
+        api::WaitCause::Queue => format!("other requests to {node}"),
+        api::WaitCause::Disk => format!("the disk of {node}"),
+        api::WaitCause::Link => format!("the link from {target_node} to {node}"),
+        api::WaitCause::Peer => format!("the disk of {node} or the link to it"),
+        api::WaitCause::Process => format!("the process of {node}, which did not run"),
     }
 }
 
@@ -160,7 +221,7 @@ mod tests {
     }
 
     #[test]
-    fn longest_wait_outlives_newer_ones_for_a_day() {
+    fn longest_wait_outlives_newer_ones_until_it_expires() {
         let (mut history, now) = (WaitHistory::default(), Instant::now());
         let limited_waits =
             (1..100).map(|index| build_wait(Some("a"), index * 10_000, 8000, WaitCause::RateLimit));
@@ -178,6 +239,25 @@ mod tests {
         );
         history.add_waits(now + RETENTION, NodeId(1), Vec::new());
         assert!(history.volumes.is_empty());
+    }
+
+    #[test]
+    fn each_settled_wait_is_saved_once_longest_first_and_a_rate_limit_once_a_minute() {
+        let (mut history, now) = (WaitHistory::default(), Instant::now());
+        let limited = [1000, 3000, 61_000]
+            .map(|end| build_wait(Some("a"), end, 500 + end / 1000, WaitCause::RateLimit));
+        history.add_waits(now, NodeId(1), limited.into());
+        history.add_waits(now, NodeId(1), vec![build_wait(Some("b"), 1000, 200, WaitCause::Disk)]);
+        history.add_waits(
+            now + SWEEP_INTERVAL,
+            NodeId(1),
+            vec![build_wait(Some("b"), 9000, 900, WaitCause::Disk)],
+        );
+        let mut take_duration = |time| {
+            history.take_unsaved_waits(time, 1, &BTreeMap::new()).pop().map(|wait| wait.duration_us / 1000)
+        };
+        assert_eq!([now; 4].map(&mut take_duration), [Some(200), Some(561), Some(501), None]);
+        assert_eq!([now + SWEEP_INTERVAL; 2].map(take_duration), [Some(900), None]);
     }
 
     #[test]

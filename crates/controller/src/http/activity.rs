@@ -62,12 +62,18 @@ async fn get_volume_activity(access: LeaderAccess, Name(name): Name) -> HttpResu
     let volume = access.leader.read_state(move |state| state.reconciler.get_volume(&name)).await?;
     let activity = access.leader.get_activity();
     let query = LongWaitQuery { volume: Some(volume.name.clone()), ..Default::default() };
-    let long_waits = activity.clone().list_long_waits(query, limits::DEFAULT_RANKING_SIZE).await;
+    let long_waits = access.leader.get_history().list_waits(query, limits::DEFAULT_RANKING_SIZE).await;
+    let id = access
+        .leader
+        .get_reports()
+        .read_catalog(|catalog| catalog.volume_ids.get(&volume.name).copied())
+        .await;
+    let used_bytes = id.and_then(|id| activity.lock_used_bytes().get(&id).copied());
     let current = activity.read_fleet(|fleet| fleet.describe_volume(volume.name, volume.target_node)).await;
-    Ok(Json(VolumeActivity { long_waits, ..current }))
+    Ok(Json(VolumeActivity { long_waits, used_bytes, ..current }))
 }
 
-/// List the longest requests of the last day, and what they waited for
+/// List the longest requests of the last week, and what they waited for
 #[utoipa::path(get, path = "/v1/top/waits", tag = "volumes", params(LongWaitQuery),
     responses((status = OK, body = Vec<LongWait>)))]
 async fn list_long_waits(
@@ -82,5 +88,5 @@ async fn list_long_waits(
             volume.map(|name| state.reconciler.get_volume(&name)).transpose()
         })
         .await?;
-    Ok(Json(access.leader.get_activity().list_long_waits(query, limit).await))
+    Ok(Json(access.leader.get_history().list_waits(query, limit).await))
 }

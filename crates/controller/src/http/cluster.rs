@@ -18,7 +18,7 @@ use super::ServerState;
 use super::error::{HttpError, HttpResult};
 use super::extract::{Body, LeaderAccess, Parameters};
 use super::paging::{build_page, validate_page_size};
-use crate::leader::{EXPIRED_LEASE_MESSAGE, LeaderHandle, SOFTWARE_VERSION};
+use crate::leader::{EXPIRED_LEASE_MESSAGE, LeaderHandle, LeaderState, SOFTWARE_VERSION};
 use crate::role::Role;
 
 const MIN_WAIT_INTERVAL: Duration = Duration::from_millis(1);
@@ -119,24 +119,27 @@ async fn list_events(
     access: LeaderAccess,
     Parameters(query): Parameters<EventQuery>,
 ) -> HttpResult<Page<Event>> {
+    let (history, filter) = (access.leader.get_history(), query.clone());
     if query.last.is_some() {
         let count = validate_page_size(query.last)?;
-        return access
-            .read_state(move |state| {
-                let mut items: Vec<_> =
-                    state.events.iter_matches(&query).rev().take(count).cloned().collect();
-                items.reverse();
-                Ok(Page { items, next: None })
-            })
-            .await;
+        let read_recent = move |state: &LeaderState| {
+            Ok(state.events.iter_matches(&filter).rev().take(count).cloned().collect())
+        };
+        let recent = access.leader.read_state(read_recent).await?;
+        return Ok(Json(Page { items: history.list_events(query, recent, count).await, next: None }));
     }
     let get_cursor = |event: &Event| event.sequence.to_string();
-    build_page(&access, query.limit, get_cursor, move |state, previous, count| {
+    let Json(recent) = build_page(&access, query.limit, get_cursor, move |state, previous, count| {
         let query =
-            EventQuery { after: previous.map(|event| event.sequence).or(query.after), ..query.clone() };
+            EventQuery { after: previous.map(|event| event.sequence).or(filter.after), ..filter.clone() };
         Ok(state.events.iter_matches(&query).take(count).cloned().collect())
     })
-    .await
+    .await?;
+    let limit = validate_page_size(query.limit)?;
+    let mut items = history.list_events(query, recent.items, limit + 1).await;
+    let has_next = recent.next.is_some() || items.len() > limit;
+    items.truncate(limit);
+    Ok(Json(Page { next: items.last().filter(|_| has_next).map(get_cursor), items }))
 }
 
 /// Wait until a condition holds, or until the timeout

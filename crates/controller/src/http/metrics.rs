@@ -8,7 +8,7 @@ use std::fmt;
 
 use axum::extract::State;
 use axum::http::header;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -47,11 +47,15 @@ async fn get_metrics(State(state): State<ServerState>) -> impl IntoResponse {
         state.check_leadership().err().is_none_or(|error| error.kind == voldrain_api::ErrorKind::NotLeader);
     let store_usage = state.store_health.borrow().usage;
     let certificates = state.certificates.list_certificates();
+    encode_metrics(Metrics { is_ready, store_usage, certificates, cluster })
+}
+
+pub(super) fn encode_metrics(collector: impl Collector) -> Response {
     let mut registry = Registry::with_prefix("voldrain");
-    registry.register_collector(Box::new(Metrics { is_ready, store_usage, certificates, cluster }));
+    registry.register_collector(Box::new(collector));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a string succeeds");
-    ([(header::CONTENT_TYPE, CONTENT_TYPE)], body)
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], body).into_response()
 }
 
 #[derive(Debug)]
@@ -76,6 +80,7 @@ struct ClusterMetrics {
     capacities: Vec<Capacity>,
     background: Background,
     faulty_disk_count: u64,
+    unpatched_node_count: u64,
 }
 
 impl ClusterMetrics {
@@ -84,6 +89,7 @@ impl ClusterMetrics {
         Self {
             slow_volumes,
             faulty_disk_count: state.reconciler.count_faulty_disks(),
+            unpatched_node_count: state.reconciler.count_unpatched_nodes(),
             capacities: state.reconciler.list_capacities(),
             background: state.reconciler.get_background(),
             summary: state.build_summary(),
@@ -102,6 +108,7 @@ impl ClusterMetrics {
         let summary = &self.summary;
         for (name, help, value) in [
             ("nodes_offline", "Nodes that are offline.", summary.node_count - summary.online_node_count),
+            ("nodes_unpatched", "Nodes that a completed rollout has left behind.", self.unpatched_node_count),
             ("disks_faulty", "Disks of online nodes that are missing, refused, hung or failed.", self.faulty_disk_count),
             ("hosts", "Known hosts.", summary.host_count),
             ("volumes_overdue", "Volumes whose scheduled snapshot or backup is overdue.", summary.overdue_volume_count),

@@ -15,6 +15,7 @@ mod quotas;
 mod reports;
 mod snapshots;
 mod transfers;
+mod volume_metrics;
 mod volumes;
 mod web;
 
@@ -81,6 +82,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
         .merge(activity::build_router())
         .merge(reports::build_router())
         .merge(metrics::build_router())
+        .merge(volume_metrics::build_router())
         .split_for_parts();
     let error_response = ResponseBuilder::new()
         .description("The request was refused or failed")

@@ -4,7 +4,8 @@
 //! chunk, so the log needs no deletions and its size in the store is fixed.
 //!
 //! One ring has every event. All but the controller's decisions about single volumes are also in the ring of their
-//! class, so that a flood of one class never displaces another. The log is the union of the rings.
+//! class, so that a flood of one class never displaces another. The log is the union of the rings. `History` keeps
+//! older events.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Bound;
@@ -15,6 +16,7 @@ use voldrain_api::limits::{MAX_EVENT_COUNT, MAX_RETAINED_EVENT_COUNT};
 use voldrain_api::{Event, EventQuery};
 use voldrain_reconciler::Pause;
 
+use crate::history::EVENTS_PER_SEGMENT;
 use crate::store::envelope::{unwrap_payload, wrap_payload};
 use crate::store::events::{EVENT_KEY_PREFIX, decode_events, encode_events};
 use crate::store::{Records, Write, count_value_bytes};
@@ -23,6 +25,9 @@ use crate::store::{Records, Write, count_value_bytes};
 const CHUNK_LENGTH: usize = 64;
 /// Once a transaction has this much of the log, it rewrites no further chunk only to add pauses.
 const MAX_AMENDED_BYTES: usize = 128 << 10;
+
+/// The history gets an event after this many newer ones: late enough for its pause, and long before its ring drops it.
+const ARCHIVE_DELAY_COUNT: u64 = 8192;
 
 struct RingLayout {
     key_prefix: &'static str,
@@ -63,6 +68,8 @@ pub struct EventLog {
     /// The chunks of each layout, oldest first. None is empty.
     rings: [VecDeque<Chunk>; LAYOUTS.len()],
     committed_sequence: u64,
+    /// The last event that the history has.
+    pub archived_sequence: u64,
     /// The latest change of target of each volume, if it has no pause yet.
     unmeasured_moves: HashMap<String, u64>,
     /// The events whose pause is not in the store yet.
@@ -184,13 +191,19 @@ impl EventLog {
 
     /// Applies the filters of `query` and its `after` parameter.
     pub fn iter_matches(&self, query: &EventQuery) -> impl DoubleEndedIterator<Item = &Event> {
-        self.iter_after(query.after.unwrap_or(0)).filter(|event| {
-            (query.node.is_none() || query.node == event.node)
-                && (query.volume.is_none() || query.volume == event.volume)
-                && query.kind.as_ref().is_none_or(|kind| *kind == event.kind)
-                && query.since_ms.is_none_or(|since_ms| event.time_ms >= since_ms)
-                && query.has_volume.is_none_or(|has_volume| has_volume == event.volume.is_some())
-        })
+        self.iter_after(query.after.unwrap_or(0)).filter(|event| query.matches(event))
+    }
+
+    /// Returns the next segment's events once `ARCHIVE_DELAY_COUNT` newer ones are committed.
+    pub fn take_archivable_events(&mut self) -> Option<Vec<Arc<Event>>> {
+        let last = self.committed_sequence.checked_sub(ARCHIVE_DELAY_COUNT)?;
+        if last.saturating_sub(self.archived_sequence) < EVENTS_PER_SEGMENT as u64 {
+            return None;
+        }
+        let events = self.events.range(self.archived_sequence + 1..=last).take(EVENTS_PER_SEGMENT);
+        let events = Vec::from_iter(events.map(|(_, event)| event.clone()));
+        self.archived_sequence = events.last()?.sequence;
+        Some(events)
     }
 
     pub fn iter_after(&self, sequence: u64) -> impl DoubleEndedIterator<Item = &Event> {
@@ -249,6 +262,30 @@ mod tests {
         let sequences = reloaded.iter_after(0).map(|event| event.sequence);
         assert!(sequences.eq(total_count - kept_count as u64 + 1..=total_count));
         assert_eq!(reloaded.events, log.events);
+    }
+
+    #[test]
+    fn each_event_is_archived_once_before_its_ring_drops_it() {
+        let (mut log, mut records, mut archived_sequences) =
+            (EventLog::default(), Records::new(), Vec::new());
+        for index in 0..200 {
+            append_events(
+                &mut log,
+                &mut records,
+                vec![build_event("switchover", "controller", Some("db")); 256],
+            );
+            // A leader fails before it has saved what it has taken.
+            if index % 16 == 15 {
+                log = EventLog::extract_from(&mut records.clone()).unwrap();
+                log.archived_sequence = archived_sequences.last().copied().unwrap_or(0);
+                continue;
+            }
+            archived_sequences
+                .extend(log.take_archivable_events().iter().flatten().map(|event| event.sequence));
+        }
+        let archived_count = archived_sequences.len();
+        assert!(archived_count + MAX_EVENT_COUNT > 200 * 256);
+        assert!(archived_sequences.into_iter().eq(1..=archived_count as u64));
     }
 
     #[test]

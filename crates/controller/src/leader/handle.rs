@@ -10,6 +10,7 @@ use voldrain_types::control::{ControllerMessage, Hello, NodeMessage};
 
 use super::LeaderState;
 use crate::activity::ActivityStore;
+use crate::history::History;
 use crate::report::Reports;
 use crate::restore::encode_backup;
 use crate::store::Leadership;
@@ -72,6 +73,7 @@ pub struct LeaderHandle {
     pub(super) join_permits: Arc<Semaphore>,
     pub(super) activity: Arc<ActivityStore>,
     pub(super) reports: Arc<Reports>,
+    pub(super) history: Arc<History>,
 }
 
 impl LeaderHandle {
@@ -91,6 +93,10 @@ impl LeaderHandle {
 
     pub fn get_reports(&self) -> &Reports {
         &self.reports
+    }
+
+    pub fn get_history(&self) -> Arc<History> {
+        self.history.clone()
     }
 
     pub fn is_lease_valid(&self) -> bool {

@@ -40,6 +40,7 @@ use self::warm_up::WarmUp;
 use crate::Config;
 use crate::activity::ActivityStore;
 use crate::certificates::OwnCertificates;
+use crate::history::{History, StoredHistory};
 use crate::report::{Reports, StoredReport};
 use crate::restore::{RestoreDetector, Watermark};
 use crate::store::leader_url::build_url_write;
@@ -95,6 +96,7 @@ pub struct Leader {
     leadership: Arc<Leadership>,
     activity: Arc<ActivityStore>,
     reports: Arc<Reports>,
+    history: Arc<History>,
     /// Part of the first transaction.
     url_write: Option<Write>,
     detector: Arc<RestoreDetector>,
@@ -134,7 +136,9 @@ impl Leader {
         detector: Arc<RestoreDetector>,
         position: LogPosition,
     ) -> anyhow::Result<(Self, LeaderHandle)> {
-        let events = EventLog::extract_from(&mut records)?;
+        let mut events = EventLog::extract_from(&mut records)?;
+        let stored_history = StoredHistory::extract_from(&mut records);
+        events.archived_sequence = stored_history.get_last_event_sequence();
         let stored_reports = StoredReport::extract_all(&mut records);
         let mut records = decode_records(records)?;
         if records.is_empty() {
@@ -148,6 +152,7 @@ impl Leader {
         let keyring = Keyring::new(&records);
         let activity = Arc::<ActivityStore>::default();
         let reports = Reports::load(stored_reports, &records, activity.clone(), leadership.clone());
+        let history = History::new(stored_history, leadership.clone(), activity.clone(), reports.clone());
         let policy = voldrain_reconciler::Config {
             unix_time_at_origin_ms: get_unix_time_ms(),
             is_cold_start: detector.is_cold_start(),
@@ -167,6 +172,7 @@ impl Leader {
             join_permits: Arc::new(Semaphore::new(MAX_JOINING_NODE_COUNT)),
             activity: activity.clone(),
             reports: reports.clone(),
+            history: history.clone(),
         };
         tokio::spawn(measurement::send_measurements(
             handle.get_activity(),
@@ -191,6 +197,7 @@ impl Leader {
             leadership,
             activity,
             reports,
+            history,
             url_write: Some(build_url_write(&config.name, config.api_listen, config.tls_directory.is_some())),
             detector,
             start_time: Instant::now(),
@@ -213,6 +220,7 @@ impl Leader {
         let (mut request, mut is_measured) = (None, false);
         let mut requests_handled_at = Instant::now();
         let mut recording = JoinSet::from_iter([self.reports.clone().record_measurements()]);
+        recording.spawn(self.history.clone().save_periodically());
         loop {
             let deadline = self.start_time + self.state.reconciler.get_next_deadline();
             let (mut node_event, mut commit) = (None, None);
@@ -429,6 +437,9 @@ impl Leader {
     fn finish_commit(&mut self, latency: Duration) {
         self.state.store_latencies.record(latency);
         self.state.events.commit_events();
+        while let Some(events) = self.state.events.take_archivable_events() {
+            self.history.queue_events(events);
+        }
         if !self.state.keyring.has_clear_text() {
             self.leadership.request_erasure();
         }

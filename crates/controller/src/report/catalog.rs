@@ -1,4 +1,4 @@
-//! The parts of the committed node and volume records that reports read.
+//! The parts of the committed node and volume records that reports, the history and the volumes' metrics read.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use voldrain_types::{NodeId, VolumeId, VolumeRecord};
 pub struct Catalog {
     pub volumes: FxHashMap<VolumeId, Arc<VolumeRecord>>,
     pub volume_ids: FxHashMap<String, VolumeId>,
+    pub claims: FxHashMap<VolumeId, Arc<str>>,
     pub node_names: FxHashMap<NodeId, String>,
 }
 
@@ -20,6 +21,11 @@ impl Catalog {
             Record::Node(node) => _ = self.node_names.insert(node.id, node.name.clone()),
             Record::Volume(volume) => {
                 let previous = self.volumes.insert(volume.record.id, volume.record.clone());
+                let is_known =
+                    |claim: &&str| self.claims.get(&volume.record.id).is_some_and(|known| **known == **claim);
+                if let Some(claim) = volume.claim.as_deref().filter(|claim| !is_known(claim)) {
+                    self.claims.insert(volume.record.id, claim.into());
+                }
                 if previous.is_none() {
                     self.volume_ids.insert(volume.record.name.clone(), volume.record.id);
                 }
@@ -34,6 +40,7 @@ impl Catalog {
         match key {
             RecordKey::Node(id) => _ = self.node_names.remove(&id),
             RecordKey::Volume(id) => {
+                self.claims.remove(&id);
                 if let Some(record) = self.volumes.remove(&id)
                     && self.volume_ids.get(&record.name) == Some(&id)
                 {

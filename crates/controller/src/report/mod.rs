@@ -27,6 +27,7 @@ use voldrain_api::{ApiError, ErrorKind, LongWaitQuery, ReportQuery, Rollout, lim
 use voldrain_reconciler::{Pause, Record, Transaction};
 use voldrain_transport::get_unix_time_ms;
 
+pub use self::catalog::Catalog;
 pub use self::page::render_report_page;
 use self::recorder::{MAX_FINAL_REPORT_COUNT, MAX_PERIODIC_BYTES, Recorder};
 pub use self::storage::StoredReport;
@@ -72,13 +73,18 @@ impl Reports {
         recorder
     }
 
+    /// Runs `read` on the committed volumes and nodes. It delays the next commit, so it must be short.
+    pub async fn read_catalog<T>(&self, read: impl FnOnce(&Catalog) -> T) -> T {
+        read(&self.recorder.lock().await.catalog)
+    }
+
     /// Commits `writes`, which encode `transaction`, together with its effect on the reports.
     pub async fn commit_transaction(
         &self,
         transaction: &Transaction,
         mut writes: Vec<Write>,
     ) -> Result<(), StoreError> {
-        self.activity.observe_events(&transaction.events);
+        self.activity.observe_transaction(transaction);
         let mut recorder = self.lock_recorder().await;
         let now_ms = get_unix_time_ms();
         recorder.observe_transaction(now_ms, transaction);

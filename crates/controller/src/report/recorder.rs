@@ -41,7 +41,7 @@ enum State {
 }
 
 pub struct Recorder {
-    catalog: Catalog,
+    pub catalog: Catalog,
     /// By the rollout's identifier.
     entries: BTreeMap<u64, Entry>,
     deletions: Vec<Write>,

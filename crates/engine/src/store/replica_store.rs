@@ -54,6 +54,15 @@ impl ReplicaStore for Store {
         map.map_or(0, |map| maps[&map.id].get_block_count() * BLOCK_BYTES)
     }
 
+    fn get_used_bytes(&self, replica: ReplicaId) -> u64 {
+        self.context.replicas.get_replica(replica).map_or(0, |replica| {
+            let map = &self.context.tree.maps[&replica.map];
+            let changed_count =
+                replica.changes.get_data_block_count() + map.frozen_changes.get_data_block_count();
+            (map.get_block_count() + changed_count) * BLOCK_BYTES
+        })
+    }
+
     fn has_weak_checksums(&self, replica: ReplicaId) -> bool {
         self.context.replicas.get_replica(replica).is_some_and(|replica| replica.has_weak_checksums)
     }

@@ -87,6 +87,7 @@ impl Shard {
             activities.iter().map(|(volume, activity)| (*volume, activity.get_iops())).collect();
         let report = self.core.reporter.get_pending();
         report.long_waits = self.wait_recorder.take_waits();
+        report.volume_used_bytes = self.core.replicator.list_used_bytes();
         report.volume_loads = self.load_meter.update_rates(&rates);
         let activities = activities.into_iter().map(|(_, activity)| activity);
         report.activity = Some(activities.filter(|activity| !activity.is_idle()).collect());

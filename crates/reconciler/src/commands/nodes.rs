@@ -31,7 +31,12 @@ fn label_nodes(
 ) -> Result<Vec<NodeId>, ApiError> {
     validate_reason(reason.as_deref())?;
     let ids = find_nodes_to_label(cluster, names, label)?;
-    let details = LabelDetails { owner: actor.to_owned(), reason, created_at_ms: cluster.get_unix_time_ms() };
+    let details = LabelDetails {
+        owner: actor.to_owned(),
+        reason,
+        created_at_ms: cluster.get_unix_time_ms(),
+        crashed_run: None,
+    };
     for &id in &ids {
         add_label(cluster, actor, id, label, kind, details.clone());
     }

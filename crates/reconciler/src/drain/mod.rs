@@ -42,8 +42,11 @@ pub fn add_label(
     id: NodeId,
     label: &str,
     kind: LabelKind,
-    details: LabelDetails,
+    mut details: LabelDetails,
 ) {
+    let node = &cluster.nodes[&id];
+    details.crashed_run =
+        (node.is_offline() && !node.record.is_shutdown_requested).then_some(node.record.run);
     let reason = details.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let is_changed = cluster.update_node(id, |record| {
         if kind == LabelKind::Cordon {

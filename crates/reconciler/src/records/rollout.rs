@@ -80,7 +80,8 @@ pub struct RolloutEntry {
     pub is_result_unknown: bool,
     /// Its node has crashed during the command that is `Started` and has no runner, so only an operator resolves it.
     pub has_crashed: bool,
-    /// The node's `get_patched_release` when its command started, until that command has reported success.
+    /// The node's `get_patched_release` when its command started, until that command has reported success, or when it was
+    /// left behind.
     pub unpatched_release: Option<String>,
 }
 

@@ -206,6 +206,7 @@ impl Pass<'_> {
     fn retire(&mut self, node: NodeId, label: &str) {
         let claim = find_rollout(self.cluster, label).ok().and_then(|rollout| rollout.claim.as_ref());
         let details = LabelDetails {
+            crashed_run: None,
             owner: claim.map_or(ACTOR, |claim| &claim.actor).to_owned(),
             reason: Some("a rollout restarts the node".into()),
             created_at_ms: self.cluster.get_unix_time_ms(),
@@ -253,8 +254,10 @@ impl Pass<'_> {
                 return reject_action(ErrorKind::Unsafe, message);
             }
         }
+        let release = rollout.get_patched_release(&node.record).to_owned();
         let (entry, label) = (&mut rollout.entries[index], &rollout.label);
         (entry.step, entry.is_deferred) = (RolloutStep::Skipped, false);
+        entry.unpatched_release.get_or_insert(release);
         self.remove_label(actor, entry.node, label);
         self.log(Some(actor), Some(entry.node), format!("rollout {label} left the node behind"));
         Ok(())

@@ -1,16 +1,27 @@
 //! Warnings that name the offline nodes, and the rollouts and upgrades that need an operator.
 
+use std::collections::BTreeSet;
+
 use voldrain_api::RolloutState;
-use voldrain_types::FEATURE_LEVEL;
+use voldrain_types::{FEATURE_LEVEL, NodeId};
 
 use crate::state::{ClusterState, Node};
-use crate::{RolloutRecord, RolloutStep};
+use crate::{Reconciler, RolloutEntry, RolloutRecord, RolloutStep};
 
-/// A retired node is expected to be away, so it has a sentence of its own.
+/// Whether the node is retired, and had not crashed before that.
+fn is_absence_expected(node: &Node) -> bool {
+    let record = &node.record;
+    let has_crashed = |label| {
+        record.label_details.get(label).is_some_and(|details| details.crashed_run == Some(record.run))
+    };
+    node.is_retiring() && (record.is_shutdown_requested || !record.iter_retire_labels().all(has_crashed))
+}
+
+/// A node whose absence is expected has a sentence of its own.
 pub(super) fn describe_offline_nodes(cluster: &ClusterState) -> impl Iterator<Item = String> {
     [(false, "offline"), (true, "offline for maintenance")].into_iter().filter_map(
-        |(is_retiring, condition)| {
-            let is_listed = |node: &&Node| node.is_offline() && node.is_retiring() == is_retiring;
+        |(is_expected, condition)| {
+            let is_listed = |node: &&Node| node.is_offline() && is_absence_expected(node) == is_expected;
             let nodes = Vec::from_iter(cluster.iter_nodes().filter(is_listed).map(|node| node.record.id));
             let names = cluster.abbreviate_node_names(nodes.iter().copied());
             match nodes.len() {
@@ -33,15 +44,43 @@ fn describe_stopped_rollout(cluster: &ClusterState, rollout: &RolloutRecord) -> 
             Some(format!("rollout {label} has failed: {}", rollout.message.as_deref().unwrap_or("no cause")))
         }
         RolloutState::Completed => {
-            let skipped = rollout.entries.iter().filter(|entry| entry.step == RolloutStep::Skipped);
-            let is_still_away =
-                |node: &Node| node.is_offline() || node.record.drain_labels.contains_key(label);
-            let nodes =
-                skipped.map(|entry| entry.node).filter(|id| cluster.nodes.get(id).is_some_and(is_still_away));
-            let names = cluster.abbreviate_node_names(nodes);
-            (!names.is_empty()).then(|| format!("rollout {label} left behind {names}"))
+            let names = cluster.abbreviate_node_names(list_unpatched_nodes(cluster, rollout).into_iter());
+            (!names.is_empty())
+                .then(|| format!("rollout {label} left behind {names}; patch them with another rollout"))
         }
         _ => None,
+    }
+}
+
+/// Returns the nodes that a completed `rollout` has left behind, unless a later one or another release shows their patch.
+fn list_unpatched_nodes(cluster: &ClusterState, rollout: &RolloutRecord) -> Vec<NodeId> {
+    let is_unpatched = |entry: &&RolloutEntry| {
+        let Some(node) = cluster.nodes.get(&entry.node) else { return false };
+        let is_away = node.is_offline() || node.record.drain_labels.contains_key(&rollout.label);
+        let later = (cluster.rollouts.values()).filter(|later| {
+            later.id > rollout.id && (rollout.settings.daemon_only || !later.settings.daemon_only)
+        });
+        let is_repeated = (later.flat_map(|later| &later.entries))
+            .any(|other| other.node == entry.node && other.step == RolloutStep::Done);
+        // A daemon that has returned has restarted, perhaps with only another configuration.
+        let release = entry.unpatched_release.as_ref().filter(|_| !rollout.settings.daemon_only);
+        !is_repeated
+            && release.map_or(is_away, |release| release == rollout.get_patched_release(&node.record))
+    };
+    let entries = rollout.entries.iter().filter(|_| rollout.state == RolloutState::Completed);
+    Vec::from_iter(
+        entries
+            .filter(|entry| entry.step == RolloutStep::Skipped)
+            .filter(is_unpatched)
+            .map(|entry| entry.node),
+    )
+}
+
+impl Reconciler {
+    pub fn count_unpatched_nodes(&self) -> u64 {
+        let cluster = &self.cluster;
+        let nodes = cluster.rollouts.values().flat_map(|rollout| list_unpatched_nodes(cluster, rollout));
+        BTreeSet::from_iter(nodes).len() as u64
     }
 }
 

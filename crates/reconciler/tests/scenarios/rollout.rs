@@ -402,6 +402,45 @@ fn node_that_a_rollout_does_not_restart_is_never_answered_with_success() {
 }
 
 #[test]
+fn node_that_is_left_behind_is_named_although_it_runs() {
+    let mut model = Model::new(4, 4);
+    model.create_fleet(20);
+    model.execute(build_rollout("patch", &[0])).unwrap();
+    model.update_rollout(RolloutAction::Skip { node: get_name(0) }).unwrap();
+    model.finish_rollout();
+    model.run_for(Duration::from_secs(10));
+    let get_state = |model: &Model| {
+        let warnings = model.core.get_summary().warnings;
+        (model.core.count_unpatched_nodes(), warnings.iter().any(|text| text.contains("left behind node-0")))
+    };
+    assert_eq!(model.get_node(0).state, NodeState::Schedulable);
+    assert_eq!(get_state(&model), (1, true));
+    model.restart_controller();
+    assert_eq!(get_state(&model), (1, true));
+}
+
+#[test]
+fn node_that_has_crashed_before_its_retirement_is_not_offline_for_maintenance() {
+    let mut model = Model::new(6, 6);
+    model.kill_node(0);
+    model.run_for(Duration::from_secs(5));
+    let request = voldrain_api::DrainRequest {
+        nodes: get_names(&[0, 1]),
+        label: "patch".into(),
+        retire: true,
+        reason: None,
+    };
+    model.execute(Command::Drain(request)).unwrap();
+    model.kill_node(1);
+    model.restart_controller();
+    model.run_for(Duration::from_secs(60));
+    let warnings = model.core.get_summary().warnings;
+    for expected in ["node node-0 is offline", "node node-1 is offline for maintenance"] {
+        assert!(warnings.iter().any(|text| text == expected), "{warnings:?}");
+    }
+}
+
+#[test]
 fn lost_runner_releases_only_the_nodes_whose_command_has_not_started() {
     let (mut model, wave) = start_small_rollout();
     model.claim_rollout("first").unwrap();

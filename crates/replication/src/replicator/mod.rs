@@ -123,6 +123,17 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         })
     }
 
+    /// Returns each volume with a target here, and what its replica here stores.
+    pub fn list_used_bytes(&self) -> Vec<(VolumeId, u64)> {
+        let records = self.volumes.values().filter(|volume| volume.get_target_epoch().is_some());
+        let measure = |record: &VolumeRecord| {
+            let member =
+                record.find_member(self.context.node).filter(|member| member.role == Role::InSync)?;
+            Some((record.id, self.context.store.get_used_bytes(member.replica).min(record.size_bytes)))
+        };
+        records.filter_map(|volume| measure(&volume.record)).collect()
+    }
+
     /// Whether every replica here is stale, so that no I/O depends on this replicator.
     pub fn is_retired(&self) -> bool {
         let mut members =

@@ -161,6 +161,17 @@ async fn one_pause_of_a_node_is_recorded_for_its_targets_and_its_replicas() {
     assert!(description.contains("the process of node-2, which did not run"), "{description}");
     workspace.run("top waits --node unknown").await.expect_error("unknown");
     workspace.run("top waits --since soon").await.expect_exit_code(2);
+
+    let list_waits =
+        async |options: &str| workspace.get_json(&format!("top waits --volume volume-0 {options}")).await;
+    let longest = list_waits("--limit 1").await;
+    workspace.run_ok("cluster stop --dir cluster controller-0").await;
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    let ended_at = std::time::UNIX_EPOCH + Duration::from_millis(longest[0]["ended_at_ms"].as_u64().unwrap());
+    let time = humantime::format_rfc3339_millis(ended_at);
+    assert_eq!(list_waits(&format!("--since {time} --until {time} --limit 1")).await, longest);
+    assert_eq!(list_waits("--until 1h").await, serde_json::json!([]));
+    assert_eq!(count_waiting_volumes(&workspace, "process", "node-2").await, 6);
 }
 
 #[tokio::test]

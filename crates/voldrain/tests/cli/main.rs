@@ -12,6 +12,7 @@ mod diagnostics;
 mod drain;
 mod faults;
 mod harness;
+mod history;
 mod idle_associations;
 mod listings;
 mod moves;

@@ -449,6 +449,16 @@ async fn late_node_is_left_behind_and_reported() {
     assert_eq!(count_nodes_in_phase(&outcome.parse_json(), "done"), 4);
     workspace.run_ok("cluster start --dir cluster node-0").await;
     workspace.finish_load(load).await;
+
+    let has_warning =
+        async || workspace.run_ok("status").await.stdout.contains("rollout patch left behind node-0");
+    assert!(has_warning().await);
+    let restart = format!(
+        "{0} cluster stop --dir cluster {{node}} && {0} cluster start --dir cluster {{node}}",
+        env!("CARGO_BIN_EXE_voldrain")
+    );
+    workspace.run_ok(&format!("rollout run --label again --wave-size 1 --exec '{restart}' node-0")).await;
+    assert!(!has_warning().await);
 }
 
 #[tokio::test]

@@ -11,6 +11,12 @@ spec:
     matchLabels: {{- include "voldrain.labels" $component | nindent 6 }}
   endpoints:
     - {{- last . | nindent 6 }}
+    {{- if and (first .).Values.monitoring.volumeMetrics (eq (index . 1) "controller") }}
+    - {{- last . | nindent 6 }}
+      path: /metrics/volumes
+      # Keeps the claim's namespace.
+      honorLabels: true
+    {{- end }}
 {{- end }}
 
 {{- define "voldrain.controllerEndpoint" -}}

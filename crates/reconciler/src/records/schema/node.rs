@@ -62,6 +62,7 @@ define_schema! {
         1 => owner: String,
         2 => reason: Option<String>,
         3 => created_at_ms: u64,
+        320 => crashed_run: Option<u64>,
     }
 
     message Endpoint for control::Endpoint {
