@@ -78,3 +78,14 @@ impl Certificate {
         self.describe_expiry(now_ms, CERTIFICATE_WARNING_PERIOD)
     }
 }
+
+/// `POST /v1/revocations`. Answered with all revoked subjects.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevocationRequest {
+    /// `sha256:` and the hash of a certificate's public key, or an identity, which revokes all its certificates.
+    pub subject: String,
+    /// Accepts the subject again.
+    #[serde(default)]
+    pub undo: bool,
+}

@@ -21,8 +21,9 @@ pub const MAX_REPLICA_COUNT: u8 = 7;
 pub const MAX_HOSTS_PER_VOLUME: usize = 16;
 /// Hosts in the cluster, with or without attachments.
 pub const MAX_HOST_COUNT: usize = 100_000;
-/// Every transaction of the control store has all quotas.
+/// Every transaction of the control store has all quotas and revocations.
 pub const MAX_QUOTA_COUNT: usize = 256;
+pub const MAX_REVOCATION_COUNT: usize = 256;
 pub const MAX_VOLUME_SIZE_BYTES: u64 = 8 << 40;
 pub const DEFAULT_PAGE_SIZE: usize = 500;
 pub const DEFAULT_RANKING_SIZE: usize = 20;

@@ -61,6 +61,10 @@ impl OwnCertificates {
         *self.etcd_certificates.lock().expect("not poisoned") = certificates.collect();
     }
 
+    pub fn get_credentials(&self) -> Option<&Credentials> {
+        self.credentials.as_ref()
+    }
+
     pub fn list_certificates(&self) -> Vec<Certificate> {
         let own = self.credentials.iter().flat_map(|credentials| {
             Certificate::list_for_holder(

@@ -87,7 +87,13 @@ async fn run_stream(
         .send_node_event(
             stream,
             NodeEvent::Opened(
-                NodeSender { queue, join_permit, has_sent_waiver: false, _close_guard: close_guard },
+                NodeSender {
+                    queue,
+                    join_permit,
+                    has_sent_waiver: false,
+                    has_sent_snapshot: false,
+                    _close_guard: close_guard,
+                },
                 hello,
             ),
         )

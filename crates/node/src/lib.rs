@@ -15,6 +15,7 @@ mod disk_space;
 mod latency_histogram;
 mod metrics;
 mod resource_limits;
+mod revocations;
 mod secret_keys;
 mod shard;
 mod socket;

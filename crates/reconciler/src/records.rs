@@ -51,6 +51,7 @@ pub struct ClusterRecord {
     pub unbalanced_nodes: Vec<NodeId>,
     /// By owner.
     pub quotas: BTreeMap<String, Quota>,
+    pub revocations: voldrain_types::control::Revocations,
     /// The version of all fields but the counters and `history`.
     pub settings_revision: StoreRevision,
     pub history: StoreHistory,

@@ -20,9 +20,10 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
-use voldrain_types::control::{Authority, CredentialStatus};
+use voldrain_types::control::{Authority, CredentialStatus, Revocations};
 
 use crate::expiry::{ExpiredNodes, get_expiry_ms, get_unix_time_ms, inspect_chain};
+use crate::identity::hash_public_key;
 use crate::verifier::{CertificateResolver, ClientVerifier, ServerVerifier};
 use crate::{Identity, TlsFiles};
 
@@ -83,7 +84,9 @@ pub(crate) struct SharedState {
     files: TlsFiles,
     /// Why the latest reload left `material` as it was.
     load_error: ArcSwapOption<String>,
-    /// Counts the reloads that have removed a CA and kept another, as the last step of a rotation does.
+    revocations: ArcSwap<Revocations>,
+    /// Counts the changes of `revocations`, and the reloads that have removed a CA and kept another, as the last step
+    /// of a rotation does.
     pub revocation_count: watch::Sender<u64>,
 }
 
@@ -91,6 +94,15 @@ impl SharedState {
     /// Returns the trusted CA that issued `chain`, whether or not either has expired.
     pub fn find_issuer(&self, chain: &[CertificateDer<'_>]) -> Option<Authority> {
         inspect_chain(chain, &self.material.load().authorities, &self.provider).ok()?.issuer
+    }
+
+    /// Refuses a certificate whose key or identity is revoked.
+    pub fn check_revocations(&self, certificate: &CertificateDer<'_>) -> Result<(), rustls::Error> {
+        let revoked = &self.revocations.load().subjects;
+        match !revoked.is_empty() && list_subjects(certificate).any(|subject| revoked.contains(&subject)) {
+            true => Err(rustls::CertificateError::Revoked.into()),
+            false => Ok(()),
+        }
     }
 
     /// Refuses a chain whose CA has expired. rustls does not check the validity of a trust anchor.
@@ -113,6 +125,12 @@ impl SharedState {
         }
         Ok(())
     }
+}
+
+/// Returns the subjects that revoke `certificate`.
+fn list_subjects(certificate: &CertificateDer<'_>) -> impl Iterator<Item = String> + use<> {
+    let identity = Identity::from_certificate(certificate).map(|identity| identity.to_string());
+    hash_public_key(certificate).into_iter().chain(identity)
 }
 
 /// A cheaply cloned handle. A background thread reloads the files until the last handle is dropped.
@@ -139,6 +157,7 @@ impl Credentials {
             expired_nodes: ExpiredNodes::default(),
             files: files.clone(),
             load_error: ArcSwapOption::empty(),
+            revocations: ArcSwap::default(),
             revocation_count: watch::Sender::new(0),
         });
         let weak_state = Arc::downgrade(&state);
@@ -160,6 +179,23 @@ impl Credentials {
         self.0.material.load().identity.clone()
     }
 
+    /// Refuses the subjects of `revocations` from now on, and ends their connections. Returns false, and changes
+    /// nothing, if it has that list or a newer one. Only one thread may call it.
+    pub fn set_revocations(&self, revocations: &Revocations) -> bool {
+        let current = self.0.revocations.load_full();
+        if revocations.revision < current.revision || *revocations == *current {
+            return false;
+        }
+        self.0.revocations.store(Arc::new(revocations.clone()));
+        self.0.revocation_count.send_modify(|count| *count += 1);
+        true
+    }
+
+    /// Whether `subject` would revoke this process's own certificate.
+    pub fn is_own_subject(&self, subject: &str) -> bool {
+        list_subjects(&self.0.material.load().certified_key.cert[0]).any(|own| own == subject)
+    }
+
     /// Describes the files as they were at most a second ago.
     pub fn get_status(&self) -> CredentialStatus {
         let load_error = self.0.load_error.load().as_deref().cloned();
@@ -178,13 +214,17 @@ impl Credentials {
     }
 
     /// Returns, with the reason, once a handshake with the client certificate `chain` would be refused:
-    /// it has expired, or its CA is no longer trusted. It never returns for an empty `chain`.
+    /// it has expired or is revoked, or its CA is no longer trusted. It never returns for an empty `chain`.
     pub async fn wait_until_refused(&self, chain: &[CertificateDer<'_>]) -> rustls::Error {
         let Some((certificate, intermediates)) = chain.split_first() else {
             return std::future::pending().await;
         };
+        let mut counts = self.0.revocation_count.subscribe();
         loop {
-            tokio::time::sleep(RELOAD_INTERVAL).await;
+            if let Err(error) = self.0.check_revocations(certificate) {
+                return error;
+            }
+            _ = tokio::time::timeout(RELOAD_INTERVAL, counts.changed()).await;
             let verifier = self.0.material.load().client_verifier.clone();
             let result = verifier.verify_client_cert(certificate, intermediates, UnixTime::now());
             if let Err(error) =
@@ -300,6 +340,15 @@ pub fn read_expiry_times(path: &Path) -> Result<Vec<u64>, CredentialsError> {
         .iter()
         .map(|certificate| get_expiry_ms(certificate).map_err(|error| build_invalid_error(path, error)))
         .collect()
+}
+
+/// Returns the subject that revokes the first certificate in the PEM file `path`.
+pub fn read_key_hash(path: &Path) -> Result<String, CredentialsError> {
+    let certificate = &parse_certificates(&read_file(path)?, path)?[0];
+    // The certificate of a CA has no identity, and revoking its key would have no effect.
+    Identity::from_certificate(certificate)
+        .and_then(|_| hash_public_key(certificate))
+        .map_err(|error| build_invalid_error(path, error))
 }
 
 fn parse_certificates(pem: &[u8], path: &Path) -> Result<Vec<CertificateDer<'static>>, CredentialsError> {

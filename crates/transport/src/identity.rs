@@ -9,6 +9,7 @@ use rustls::pki_types::CertificateDer;
 use x509_parser::extensions::GeneralName;
 
 const URI_PREFIX: &str = "voldrain://";
+const KEY_HASH_PREFIX: &str = "sha256:";
 const MAX_NAME_BYTES: usize = 253;
 
 /// The text form is `controller` or `ROLE/NAME`.
@@ -106,6 +107,26 @@ pub(crate) fn parse_certificate(
         .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
     let names = extension.map(|extension| extension.value.general_names.clone()).unwrap_or_default();
     Ok((names, parsed.validity().not_after.to_datetime().into()))
+}
+
+/// Returns `sha256:` and the hash of the certificate's public key. A hash of the certificate would not identify it,
+/// because its holder can derive another valid ECDSA signature from the CA's.
+pub fn hash_public_key(certificate: &[u8]) -> Result<String, IdentityError> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate)
+        .map_err(|error| IdentityError::MalformedCertificate(error.to_string()))?;
+    let hash = ring::digest::digest(&ring::digest::SHA256, parsed.public_key().raw);
+    Ok(hash.as_ref().iter().fold(KEY_HASH_PREFIX.to_owned(), |text, byte| format!("{text}{byte:02x}")))
+}
+
+/// Refuses text that is neither a result of `hash_public_key` nor an identity.
+pub fn check_revocation_subject(subject: &str) -> Result<(), String> {
+    let is_hash =
+        |text: &str| text.len() == 64 && text.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    match subject.strip_prefix(KEY_HASH_PREFIX) {
+        Some(text) if is_hash(text) => Ok(()),
+        Some(_) => Err(format!("expected 64 hexadecimal digits in lower case after {KEY_HASH_PREFIX}")),
+        None => subject.parse::<Identity>().map(drop).map_err(|error| error.to_string()),
+    }
 }
 
 fn parse_name(name: &str) -> Result<String, IdentityError> {

@@ -25,12 +25,14 @@ pub use authority::{
     write_file_atomically,
 };
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
-pub use credentials::{ClientAuthentication, Credentials, CredentialsError, read_expiry_times};
+pub use credentials::{
+    ClientAuthentication, Credentials, CredentialsError, read_expiry_times, read_key_hash,
+};
 pub use directory::{CertificateDirectory, CertificateSummary};
 pub use expiry::get_unix_time_ms;
 pub use framing::{MAX_CONTROL_MESSAGE_BYTES, MessageCodec, MessageStream, open_control_stream};
 pub use host_aliases::resolve_host_aliases;
-pub use identity::{Identity, IdentityError, get_peer_identity};
+pub use identity::{Identity, IdentityError, check_revocation_subject, get_peer_identity};
 pub use logging::{LogFormat, initialize_logging};
 pub use preamble::{PREAMBLE_BYTES, Preamble, PreambleError, Protocol, exchange_preamble};
 pub use revocation::{CONTROL_REVOCATION_DELAYS, LINK_REVOCATION_DELAYS, wait_for_revocation};

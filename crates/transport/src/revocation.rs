@@ -1,4 +1,4 @@
-//! Ends the connections between daemons whose peer has a certificate from a CA that a rotation has removed.
+//! Ends the connections between daemons whose peer has a revoked certificate, or one from a CA that a rotation has removed.
 //!
 //! Those include every connection from before the rotation, since only a new handshake tells a renewed peer from a
 //! revoked one. An expired certificate ends no connection between daemons.
@@ -17,8 +17,8 @@ pub const CONTROL_REVOCATION_DELAYS: Range<Duration> = Duration::ZERO..Duration:
 /// spreads their handshakes.
 pub const LINK_REVOCATION_DELAYS: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(30);
 
-/// Returns a future that completes a random time in `delays` after the CA of the peer of `stream` has been removed.
-/// Without TLS it never completes.
+/// Returns a future that completes a random time in `delays` after the certificate of the peer of `stream` has been
+/// revoked, or its CA removed. Without TLS it never completes.
 pub fn wait_for_revocation(
     stream: &Stream,
     credentials: Option<&Credentials>,
@@ -40,7 +40,9 @@ pub fn wait_for_revocation(
             _ = state.provider.secure_random.fill(&mut random_bytes);
             let fraction = f64::from(u32::from_ne_bytes(random_bytes)) / f64::from(u32::MAX);
             tokio::time::sleep(delays.start + (delays.end - delays.start).mul_f64(fraction)).await;
-            if state.find_issuer(&chain).is_none() {
+            if state.check_revocations(&chain[0]).is_err() {
+                return io::Error::other("the peer's certificate is revoked");
+            } else if state.find_issuer(&chain).is_none() {
                 return io::Error::other("the CA of the peer's certificate is no longer trusted");
             }
         }

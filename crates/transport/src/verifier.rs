@@ -96,6 +96,7 @@ impl ServerCertVerifier for ServerVerifier {
             None => error,
         })?;
         self.state.check_issuer_expiry(certificate, intermediates, now)?;
+        self.state.check_revocations(certificate)?;
         let actual = parse_identity(certificate)?;
         if actual != self.expected_server {
             let expected = &self.expected_server;
@@ -134,6 +135,7 @@ impl ClientCertVerifier for ClientVerifier {
         match result.as_ref().map_err(find_expiry_time) {
             Ok(_) => {
                 self.state.check_issuer_expiry(certificate, intermediates, now)?;
+                self.state.check_revocations(certificate)?;
                 if let Identity::Node(name) = parse_identity(certificate)? {
                     expired_nodes.record_success(&name);
                 }

@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use serde::Serialize;
-use voldrain_transport::{CertificateDirectory, Identity, check_validity, parse_host_name};
+use voldrain_api::RevocationRequest;
+use voldrain_transport::{CertificateDirectory, Identity, check_validity, parse_host_name, read_key_hash};
 
 use crate::context::Context;
 use crate::output::{format_list, print_message};
@@ -47,8 +48,66 @@ pub enum RotationStep {
     Finish,
 }
 
+const REVOKE_HELP: &str = "\
+Without an argument it lists what is revoked.
+
+Examples:
+  voldrain certificate revoke pki/admin/alice/tls.crt
+  voldrain certificate revoke --identity node/store-4
+  voldrain certificate revoke --identity node/store-4 --undo";
+
+#[derive(clap::Args)]
+pub struct RevokeArguments {
+    /// A certificate. Every certificate with its key is revoked
+    #[arg(value_name = "FILE", group = "subject")]
+    file: Option<PathBuf>,
+    /// Revoke every certificate of this identity, also later ones
+    #[arg(long, group = "subject")]
+    identity: Option<Identity>,
+    /// A key as the list shows it
+    #[arg(long, value_name = "sha256:HASH", group = "subject")]
+    key: Option<String>,
+    /// Accept it again
+    #[arg(long, requires = "subject")]
+    undo: bool,
+}
+
+impl RevokeArguments {
+    async fn run(self, context: &Context) -> Result<()> {
+        let subject = self.file.as_deref().map(read_key_hash).transpose()?;
+        let client = context.create_client()?;
+        let subjects = match subject.or(self.identity.map(|identity| identity.to_string())).or(self.key) {
+            Some(subject) => {
+                client.revoke_certificate(&RevocationRequest { subject, undo: self.undo }).await?
+            }
+            None => client.list_revocations().await?,
+        };
+        context
+            .output
+            .print_rows(&Vec::from_iter(subjects.into_iter().map(|subject| RevocationRow { subject })))
+    }
+}
+
+#[derive(Serialize)]
+struct RevocationRow {
+    subject: String,
+}
+
+define_table!(RevocationRow, |row| {
+    "REVOKED" => row.subject,
+});
+
 #[derive(clap::Subcommand)]
 pub enum CertificateCommand {
+    #[command(flatten)]
+    Directory(DirectoryCommand),
+    /// Make the running cluster refuse a certificate, and end its connections
+    #[command(after_help = REVOKE_HELP)]
+    Revoke(RevokeArguments),
+}
+
+#[derive(clap::Subcommand)]
+pub enum DirectoryCommand {
     /// Issue certificates, after creating the CA if DIR has none
     #[command(after_help = ISSUE_HELP)]
     Issue {
@@ -98,6 +157,18 @@ define_table!(CertificateRow, |row| {
 
 impl CertificateCommand {
     pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Directory(command) => command.run(context),
+            Self::Revoke(arguments) => tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()?
+                .block_on(arguments.run(context)),
+        }
+    }
+}
+
+impl DirectoryCommand {
+    fn run(self, context: &Context) -> Result<()> {
         let (Self::Issue { location, .. } | Self::List(location) | Self::RotateCa { location, .. }) = &self;
         let directory = CertificateDirectory::new(&location.directory);
         if let Self::Issue { validity, .. } | Self::RotateCa { validity, .. } = &self {

@@ -62,7 +62,7 @@ enum Command {
     /// Keep routes that lower TCP's retransmission timeout towards this machine's peers, before Linux 6.15
     #[command(after_help = "Example:\n  voldrain peer-routes --ports 4421,7401,7422")]
     PeerRoutes(voldrain_host_agent::PeerRoutesArgs),
-    /// Create the certificate authority, and issue and rotate certificates
+    /// Create the certificate authority, and issue, revoke and rotate certificates
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
     Bench(voldrain_bench::BenchArgs),

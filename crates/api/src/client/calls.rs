@@ -255,6 +255,14 @@ impl Client {
         self.call_route(Method::POST, &["uncordon"], |builder| builder.query(&query).json(request)).await
     }
 
+    pub async fn list_revocations(&self) -> Result<Vec<String>> {
+        self.get_json(&["revocations"], NO_QUERY).await
+    }
+
+    pub async fn revoke_certificate(&self, request: &RevocationRequest) -> Result<Vec<String>> {
+        self.post_json(&["revocations"], request).await
+    }
+
     pub async fn list_quotas(&self) -> Result<Vec<Quota>> {
         self.get_json(&["quotas"], NO_QUERY).await
     }

@@ -13,6 +13,7 @@ mod paging;
 mod placement;
 mod quotas;
 mod reports;
+mod revocations;
 mod snapshots;
 mod transfers;
 mod volume_metrics;
@@ -79,6 +80,7 @@ fn build_api() -> (Router<ServerState>, utoipa::openapi::OpenApi) {
         .merge(backups::build_router())
         .merge(placement::build_router())
         .merge(quotas::build_router())
+        .merge(revocations::build_router())
         .merge(activity::build_router())
         .merge(reports::build_router())
         .merge(metrics::build_router())

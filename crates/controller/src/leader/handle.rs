@@ -25,6 +25,7 @@ pub struct NodeSender {
     pub join_permit: Option<OwnedSemaphorePermit>,
     /// The last heartbeat has waived the node's lease.
     pub has_sent_waiver: bool,
+    pub has_sent_snapshot: bool,
     pub _close_guard: oneshot::Sender<()>,
 }
 
@@ -171,7 +172,13 @@ mod tests {
     #[test]
     fn leader_that_may_be_deposed_echoes_no_time_and_repeats_no_waiver() {
         let (queue, _close_guard) = (mpsc::channel(1).0, oneshot::channel().0);
-        let mut sender = NodeSender { queue, join_permit: None, has_sent_waiver: false, _close_guard };
+        let mut sender = NodeSender {
+            queue,
+            join_permit: None,
+            has_sent_waiver: false,
+            has_sent_snapshot: false,
+            _close_guard,
+        };
         let time = Some(Timestamp::from_secs(7));
         for (mut lease_start, is_leadership_valid, expected) in [
             (time, true, Some(time)),

@@ -27,7 +27,7 @@ use voldrain_reconciler::{
 };
 use voldrain_transport::get_unix_time_ms;
 use voldrain_types::Timestamp;
-use voldrain_types::control::{ControllerMessage, NodeMessage};
+use voldrain_types::control::{ControllerMessage, NodeMessage, Revocations};
 
 pub use self::distribution::DurationRecorder;
 use self::event_log::EventLog;
@@ -112,6 +112,10 @@ pub struct Leader {
     /// The reconciler bounds their number.
     pending_commands: HashMap<CommandId, ReplySender>,
     next_command_id: u64,
+    /// As of the last commit.
+    revocations: Revocations,
+    /// The newer list of the transaction in flight.
+    uncommitted_revocations: Option<Revocations>,
     /// At most one. Each yields its latency.
     commits: JoinSet<Result<Duration, StoreError>>,
 }
@@ -144,8 +148,10 @@ impl Leader {
         if records.is_empty() {
             records.push(Record::Cluster(ClusterRecord::new(uuid::Uuid::new_v4())));
         }
+        let mut revocations = Revocations::default();
         for record in &mut records {
             if let Record::Cluster(cluster) = record {
+                revocations = cluster.revocations.clone();
                 detector.examine_store(cluster, position);
             }
         }
@@ -192,7 +198,7 @@ impl Leader {
             failover_pauses: DurationRecorder::default(),
             store_latencies: DurationRecorder::default(),
         };
-        let leader = Self {
+        let mut leader = Self {
             state,
             leadership,
             activity,
@@ -209,8 +215,11 @@ impl Leader {
             streams: HashMap::new(),
             pending_commands: HashMap::new(),
             next_command_id: 0,
+            revocations: Revocations::default(),
+            uncommitted_revocations: None,
             commits: JoinSet::new(),
         };
+        leader.publish_revocations(revocations);
         Ok((leader, handle))
     }
 
@@ -386,6 +395,8 @@ impl Leader {
         match output {
             Output::Send { stream, mut message } => {
                 let Some(sender) = self.streams.get_mut(&stream) else { return };
+                let is_snapshot = matches!(message, ControllerMessage::Snapshot { .. });
+                sender.has_sent_snapshot |= is_snapshot;
                 if let ControllerMessage::Snapshot { update, .. } | ControllerMessage::Update(update) =
                     &mut message
                 {
@@ -401,6 +412,8 @@ impl Leader {
                         tracing::warn!(stream = stream.0, "closing the stream of a node that does not read");
                     }
                     self.close_stream(stream);
+                } else if is_snapshot {
+                    self.send_revocations(stream);
                 }
             }
             Output::CloseStream(stream) => _ = self.streams.remove(&stream),
@@ -412,7 +425,30 @@ impl Leader {
         }
     }
 
+    /// Enforces `revocations` here and on every admitted node.
+    fn publish_revocations(&mut self, revocations: Revocations) {
+        if let Some(credentials) = self.state.certificates.get_credentials() {
+            credentials.set_revocations(&revocations);
+        }
+        self.revocations = revocations;
+        let admitted = self.streams.iter().filter(|(_, sender)| sender.has_sent_snapshot);
+        for stream in Vec::from_iter(admitted.map(|(stream, _)| *stream)) {
+            self.send_revocations(stream);
+        }
+    }
+
+    fn send_revocations(&mut self, stream: StreamId) {
+        if self.revocations != Revocations::default() {
+            let message = ControllerMessage::Revocations(self.revocations.clone());
+            self.handle_output(Output::Send { stream, message });
+        }
+    }
+
     fn start_commit(&mut self, mut transaction: Transaction) {
+        if let Some(Record::Cluster(cluster)) = transaction.puts.last() {
+            self.uncommitted_revocations =
+                (cluster.revocations != self.revocations).then(|| cluster.revocations.clone());
+        }
         self.state.keyring.encrypt_transaction(&mut transaction);
         let mut writes = self.state.events.stage_events(&mut transaction.events, get_unix_time_ms());
         writes.extend(self.url_write.take());
@@ -437,6 +473,9 @@ impl Leader {
     fn finish_commit(&mut self, latency: Duration) {
         self.state.store_latencies.record(latency);
         self.state.events.commit_events();
+        if let Some(revocations) = self.uncommitted_revocations.take() {
+            self.publish_revocations(revocations);
+        }
         while let Some(events) = self.state.events.take_archivable_events() {
             self.history.queue_events(events);
         }

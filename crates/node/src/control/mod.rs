@@ -43,6 +43,7 @@ use crate::config::NodeConfig;
 use crate::data_directory::{DataDirectory, InventoryWriter, SavedInventory, open_inventory};
 use crate::disk_paths::DiskPaths;
 use crate::disk_space::{FileSystemUsage, SpacePolicy, measure_usage};
+use crate::revocations::RevocationFile;
 use crate::secret_keys::{SecretKeyFile, open_identity_key};
 use crate::shard::{ShardEvent, ShardMessage, ShardSet};
 
@@ -80,6 +81,7 @@ struct Node {
     /// The latest save, if the data directory may lack it.
     missed_inventory: RefCell<Option<Arc<SavedInventory>>>,
     secret_keys: Arc<SecretKeyFile>,
+    revocations: Option<RevocationFile>,
     identity_key: Option<SecretKey>,
     was_stop_requested: bool,
     shards: ShardSet,
@@ -164,6 +166,9 @@ pub(crate) async fn serve(
         data_directory_usage: Cell::new(usage),
         space_policy,
         cpu_meter: RefCell::default(),
+        revocations: credentials
+            .clone()
+            .map(|credentials| RevocationFile::open(&config.data_directory, credentials)),
         secret_keys: Arc::new(SecretKeyFile::open(&config.data_directory)?),
         identity_key: open_identity_key(&config.data_directory),
         was_stop_requested: stop_marker::take_stop_marker(&config.data_directory),

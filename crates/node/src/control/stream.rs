@@ -67,6 +67,10 @@ async fn run_stream(
         loop {
             let mut message = source.next().await.context("the controller closed the stream")??;
             save_secret_keys(node, &mut message);
+            if let ControllerMessage::Revocations(revocations) = &message {
+                node.revocations.iter().for_each(|file| file.apply_revocations(revocations));
+                continue;
+            }
             node.update_core(|core, now| core.handle_message(now, id, message));
         }
     };

@@ -73,9 +73,10 @@ pub fn check_records_witnessed(cluster: &ClusterState, command: &Command) -> Res
             Err(_) => check_no_hidden_records(cluster),
         },
         Command::SetHostSecret(request) if cluster.index.host_names.contains_key(&request.host_nqn) => Ok(()),
-        Command::SetHostSecret(_) | Command::DeleteHost { .. } | Command::SetQuota(_) => {
-            check_no_hidden_records(cluster)
-        }
+        Command::SetHostSecret(_)
+        | Command::DeleteHost { .. }
+        | Command::SetQuota(_)
+        | Command::RevokeCertificate(_) => check_no_hidden_records(cluster),
         _ => Ok(()),
     }
 }
@@ -95,8 +96,9 @@ pub fn check_records_confirmed(
             ..
         }
         | Command::DeleteHostConflict { .. }
-        // The cluster's settings have one version, so this would override a lost history's other quotas.
+        // The cluster's settings have one version, so this would override a lost history's other quotas or revocations.
         | Command::SetQuota(_)
+        | Command::RevokeCertificate(_)
         // A volume that the store lacks may be attached to the host.
         | Command::DeleteHost { .. } => check_all_nodes_heard(cluster),
         Command::Apply(request) => {

@@ -11,6 +11,7 @@ pub(crate) mod protection;
 mod rate_limits;
 mod recover;
 mod replicas;
+mod revocations;
 mod snapshots;
 mod verify;
 mod volumes;
@@ -104,6 +105,7 @@ pub enum Command {
     CancelBackup {
         volume: String,
     },
+    RevokeCertificate(api::RevocationRequest),
     SetHostSecret(api::HostSecretRequest),
     /// With `force`, also if it has a secret.
     DeleteHost {
@@ -168,6 +170,7 @@ impl Command {
                 | Self::DeleteVolumeKeepingSnapshots { .. }
                 | Self::SetBackground(_)
                 | Self::SetQuota(_)
+                | Self::RevokeCertificate(_)
                 | Self::DeleteHost { .. }
                 | Self::Cordon(_)
                 | Self::Uncordon(_)
@@ -188,6 +191,7 @@ pub enum Reply {
     Snapshot(api::Snapshot),
     Host(api::Host),
     Quota(api::Quota),
+    Revocations(Vec<String>),
     Nodes(Vec<api::Node>),
     Drains(Vec<api::Drain>),
     Plan(api::DrainPlan),
@@ -362,6 +366,7 @@ impl Reconciler {
                 replicas::set_background_paused(cluster, actor, request.paused);
                 Ok(Accepted::with_reply(Reply::Background(self.get_background())))
             }
+            Command::RevokeCertificate(request) => revocations::revoke_certificate(cluster, actor, request),
             Command::SetQuota(request) => ownership::set_quota(cluster, actor, request),
             Command::SetHostSecret(request) => set_host_secret(cluster, &self.host_access, actor, request),
             Command::DeleteHost { host_nqn, force } => {

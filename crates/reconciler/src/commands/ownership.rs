@@ -67,6 +67,7 @@ pub fn check_ownership(cluster: &ClusterState, actor: &str, command: &Command) -
         Command::SetHostSecret(_) | Command::DeleteHost { .. } => Ok(()),
         // Its role has none of these.
         Command::SetQuota(_)
+        | Command::RevokeCertificate(_)
         | Command::RebalanceReplicas(_)
         | Command::SetBackground(_)
         | Command::DeleteHostConflict { .. }

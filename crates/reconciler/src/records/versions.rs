@@ -189,6 +189,9 @@ impl ClusterRecord {
 
     pub(crate) fn merge_newest(&self, reported: &Self) -> Self {
         Self {
+            revocations: choose_newest(self, reported, |cluster| cluster.revocations.revision)
+                .revocations
+                .clone(),
             has_had_snapshots: self.has_had_snapshots || reported.has_had_snapshots,
             required_feature_level: self.required_feature_level.max(reported.required_feature_level),
             ..choose_newest(self, reported, |cluster| cluster.settings_revision).clone_with_counters_of(self)

@@ -423,6 +423,7 @@ impl Model {
             ControllerMessage::EndUnassignedAssociation { .. } => unreachable!("no model node reports one"),
             ControllerMessage::ListAllocation { .. } => return,
             ControllerMessage::ChangeSnapshots { .. } => return self.snapshot_request_count += 1,
+            ControllerMessage::Revocations(_) => unreachable!("only the daemon sends them"),
             ControllerMessage::ShutdownPermitted => return node.is_shutdown_permitted = true,
             ControllerMessage::Verify { request_id, .. } => {
                 return self.verify_requests.push((stream, request_id));

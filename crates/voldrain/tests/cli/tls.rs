@@ -4,7 +4,9 @@ use std::path::Path;
 
 use futures::StreamExt;
 use serde_json::json;
+use tokio::io::AsyncReadExt;
 use voldrain_api::{Client, ClientConfig, TlsFiles};
+use voldrain_transport::{Credentials, Identity};
 
 use crate::harness::{TIMEOUT, Workspace, select_field, wait_until};
 
@@ -108,5 +110,72 @@ async fn authority_is_rotated_under_load_and_a_deleted_identity_loses_access() {
     // New links between a restarted node and daemons that only reloaded their files.
     workspace.run_ok("cluster stop --dir cluster node-0").await;
     workspace.run_ok("cluster start --dir cluster node-0").await;
+    workspace.finish_load(load).await;
+}
+
+async fn is_refused(workspace: &Workspace, config: &str) -> bool {
+    let outcome = workspace.run(&format!("--config {config} get nodes")).await;
+    assert!(outcome.exit_code == Some(0) || outcome.stderr.contains("Revoked"), "{outcome:?}");
+    outcome.exit_code == Some(1)
+}
+
+#[tokio::test]
+async fn revoked_certificate_loses_its_connection_and_its_renewal_works() {
+    let workspace = Workspace::with_cluster("--nodes 1 --tls").await;
+    workspace.run_ok("certificate issue --dir cluster/tls admin/alice").await;
+    std::fs::rename(workspace.get_path("cluster/tls/admin/alice"), workspace.get_path("leaked")).unwrap();
+    workspace.run_ok("certificate issue --dir cluster/tls admin/alice").await;
+    write_client_config(&workspace, "leaked.toml", "leaked");
+    write_client_config(&workspace, "renewed.toml", "cluster/tls/admin/alice");
+    let client = Client::new(&ClientConfig::load(&workspace.get_path("leaked.toml")).unwrap()).unwrap();
+    let mut watch = client.watch(&Default::default()).await.unwrap();
+    for refused in ["cluster/tls/controller/tls.crt", "--identity controller", "--identity admin/local"] {
+        workspace.run(&format!("certificate revoke {refused}")).await.expect_exit_code(3);
+    }
+    workspace.run("certificate revoke cluster/tls/ca.crt").await.expect_error("ca.crt");
+    workspace.run("certificate revoke --key sha256:12").await.expect_error("64 hexadecimal digits");
+    assert_eq!(workspace.get_json("certificate revoke").await, json!([]));
+
+    workspace.run_ok("certificate revoke leaked/tls.crt").await;
+    let read_to_end = async { while let Some(Ok(_)) = watch.next().await {} };
+    tokio::time::timeout(TIMEOUT, read_to_end).await.expect("the established connection stays open");
+    workspace.run_ok("cluster kill --dir cluster controller-0").await;
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    assert!(is_refused(&workspace, "leaked.toml").await && !is_refused(&workspace, "renewed.toml").await);
+    workspace.run_ok("certificate revoke --identity admin/alice").await;
+    assert!(is_refused(&workspace, "renewed.toml").await);
+    workspace.run_ok("certificate revoke --identity admin/alice --undo").await;
+    assert!(is_refused(&workspace, "leaked.toml").await && !is_refused(&workspace, "renewed.toml").await);
+}
+
+#[tokio::test]
+async fn revoked_node_is_cut_off_under_load_also_from_a_peer_that_restarts_without_a_controller() {
+    let workspace =
+        Workspace::with_cluster(r#"--nodes 4 --tls --node-setting 'trusted_networks=["127.0.0.0/8"]'"#).await;
+    workspace.create_volumes(8).await;
+    let load = workspace.start_load().await;
+    workspace.run_ok("certificate revoke cluster/tls/node/node-3/tls.crt").await;
+    wait_until("node-3 is offline", async || workspace.get_node("node-3").await["online"] == false).await;
+    let path = workspace.get_path("cluster/node-0/data/revoked-certificates");
+    wait_until("node-0 has saved the list", async || path.exists()).await;
+
+    workspace.run_ok("cluster kill --dir cluster controller-0 node-0").await;
+    let cluster = workspace.open_cluster();
+    cluster.spawn(&["node-0"]).unwrap();
+    let config: toml::Table = workspace.read_file("cluster/node-0/config.toml").parse().unwrap();
+    let address = config["replication_listen"].as_str().unwrap();
+    let files = TlsFiles::in_directory(&workspace.get_path("cluster/tls/node/node-3"));
+    let credentials = Credentials::load(&files).unwrap();
+    wait_until("node-0 refuses the certificate", async || {
+        let stream =
+            voldrain_transport::connect(address, Some(&credentials), Identity::Node("node-0".into())).await;
+        let Ok(mut stream) = stream else { return false };
+        stream.read_to_end(&mut Vec::new()).await.is_err_and(|error| error.to_string().contains("Revoked"))
+    })
+    .await;
+
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    workspace.run_ok("certificate issue --dir cluster/tls --renew node/node-3").await;
+    wait_until("node-3 is online", async || workspace.get_node("node-3").await["online"] == true).await;
     workspace.finish_load(load).await;
 }

@@ -107,6 +107,7 @@ fn convert_cluster(cluster: v1::ClusterRecord) -> ClusterRecord {
         has_had_snapshots: false,
         is_background_paused: false,
         quotas: Default::default(),
+        revocations: Default::default(),
         settings_revision: Default::default(),
         is_balancing_replicas: false,
         unbalanced_nodes: Vec::new(),

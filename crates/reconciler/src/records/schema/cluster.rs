@@ -21,6 +21,12 @@ define_schema! {
         220 => has_had_snapshots: bool,
         8 => history: StoreHistory,
         320 => quotas: Vec<QuotaEntry>,
+        321 => revocations: Revocations,
+    }
+
+    message Revocations for voldrain_types::control::Revocations {
+        1 => revision: u64,
+        2 => subjects: Vec<String>,
     }
 
     entry QuotaEntry for (String, crate::Quota) {

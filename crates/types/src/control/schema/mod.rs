@@ -51,6 +51,11 @@ define_schema! {
         },
     }
 
+    message Revocations for control::Revocations {
+        1 => revision: u64,
+        2 => subjects: Vec<String>,
+    }
+
     oneof ControllerMessage for control::ControllerMessage {
         1 => Snapshot {
             1 => cluster: Bytes,
@@ -71,6 +76,7 @@ define_schema! {
             2 => volume: u64,
             3 => is_deferrable: bool,
         },
+        320 => Revocations(Revocations),
         7 => AdvanceGeneration,
         8 => DiskSuperseded,
         9 => SetDataAside,
