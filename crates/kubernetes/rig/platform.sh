@@ -19,6 +19,70 @@ check_machines() {
     run_voldrain delete volume first-disk >/dev/null
 }
 
+set_secret() {
+    kubectl create secret generic key --from-literal "$1" --dry-run=client -o yaml | kubectl apply -f - >/dev/null
+}
+
+# Runs start_pod with the arguments $3..., expects the text $1 in the pod's events, and then sets the secret $2.
+start_pod_after_refusal() {
+    start_pod "${@:3}" &
+    wait_until check_json "any(.items[].message; contains(\"$1\"))" kubectl get events --field-selector "involvedObject.name=$3"
+    set_secret "$2"
+    wait $!
+}
+
+# Does the resizer's work for the claim $1, whose volume is $2, and waits for the kubelet.
+grow_claim() {
+    local volume_id size='{"storage": "128Mi"}'
+    volume_id=$(kubectl get pv "$2" -o 'jsonpath={.spec.csi.volumeHandle}')
+    kubectl patch pvc "$1" -p "{\"spec\": {\"resources\": {\"requests\": $size}}}" >/dev/null
+    wait_until call_driver_with ControllerExpandVolume "{\"volume_id\": \"$volume_id\", \"capacity_range\": {\"required_bytes\": $((128 << 20))}}"
+    kubectl patch pvc "$1" --subresource status --type merge \
+        -p "{\"status\": {\"allocatedResources\": $size, \"allocatedResourceStatuses\": {\"storage\": \"NodeResizePending\"}}}" >/dev/null
+    kubectl patch pv "$2" -p "{\"spec\": {\"capacity\": $size}}" >/dev/null
+    wait_until check_json '.status.capacity.storage == "128Mi"' kubectl get pvc "$1"
+}
+
+# Prints the volume $1 as the storage nodes have it.
+export_volume() {
+    run_voldrain export "$1" /dev/shm/image >/dev/null 2>&1
+    kubectl exec deployment/voldrain-operator -- sh -c 'cat /dev/shm/image && rm /dev/shm/image'
+}
+
+has_no_mapping() {
+    [ "$(kubectl exec "$(find_pod csi-node "$1")" -c driver -- dmsetup ls)" = 'No devices found' ]
+}
+
+check_encryption() {
+    local volume text=text-that-must-stay-secret
+    { format_claim secret encrypted 64Mi && format_claim secret-block encrypted 8Mi Block; } | kubectl apply -f - >/dev/null
+    set_secret other=value
+    start_pod_after_refusal 'has no key' passphrase=right secret-writer guest-1 secret \
+        "echo $text >/data/file; sync /data/file; touch /tmp/written; sleep infinity"
+    wait_until kubectl exec secret-writer -- test -e /tmp/written
+    start_pod secret-block guest-2 secret-block "echo $text | dd of=/data conv=fsync; touch /tmp/written; sleep infinity"
+    volume=$(kubectl get pvc secret -o 'jsonpath={.spec.volumeName}')
+    grow_claim secret "$volume"
+    (($(kubectl exec secret-writer -- df --output=size -B 1 /data | tail -n 1) > 100 << 20)) || fail "the pod does not see the new size"
+    log_step "the encrypted volume has grown"
+    wait_until kubectl exec secret-block -- test -e /tmp/written
+    [ "$(kubectl exec secret-block -- head -n 1 /data)" = $text ] || fail "the raw block volume lost its data"
+    delete_pod secret-block
+    delete_pod secret-writer
+    wait_until check_json 'all(.attachments == [] or (.claim // "" | contains("/secret") | not))' run_voldrain get volumes
+    { has_no_mapping guest-1 && has_no_mapping guest-2; } || fail "a machine keeps the key of a volume that it has unstaged"
+    for volume in $(kubectl get pvc secret secret-block -o 'jsonpath={.items[*].spec.volumeName}'); do
+        export_volume "$volume" >"$RIG/image"
+        [ "$(head -c 4 "$RIG/image")" = LUKS ] || fail "volume $volume has no LUKS header"
+        ! grep -q $text "$RIG/image" || fail "the storage nodes have the plain text of volume $volume"
+    done
+
+    set_secret passphrase=wrong
+    start_pod_after_refusal 'does not unlock' $'passphrase=right\n' secret-reader guest-2 secret 'sleep infinity'
+    [ "$(kubectl exec secret-reader -- cat /data/file)" = $text ] || fail "the encrypted volume lost its data"
+    delete_pod secret-reader
+}
+
 # Whether the driver of the CSI controller on the machine $1 answers.
 call_driver_on() {
     DRIVER_DIRECTORY=$(echo "$RIG/$1"/lib/kubelet/pods/*/volumes/kubernetes.io~empty-dir/socket) call_driver_with GetCapacity '{}'

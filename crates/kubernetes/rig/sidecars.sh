@@ -24,7 +24,9 @@ provision_claim() {
         volume_capabilities: [.spec | capability($class.parameters["csi.storage.k8s.io/fstype"])]}' <<<"$claim" | call_driver CreateVolume) || return
     jq --argjson class "$class" --argjson volume "$volume" '{apiVersion: "v1", kind: "PersistentVolume", metadata: {name: "pvc-\(.metadata.uid)"},
         spec: ((.spec | {accessModes, volumeMode, storageClassName}) + {capacity: .spec.resources.requests, claimRef: (.metadata | {name, namespace, uid}),
-        csi: {driver: "csi.voldrain.io", volumeHandle: $volume.volume.volumeId, fsType: $class.parameters["csi.storage.k8s.io/fstype"]}})}' \
+        csi: {driver: "csi.voldrain.io", volumeHandle: $volume.volume.volumeId, fsType: $class.parameters["csi.storage.k8s.io/fstype"],
+        volumeAttributes: $volume.volume.volumeContext, nodeStageSecretRef: ($class.parameters["csi.storage.k8s.io/node-stage-secret-name"]
+        | if . then {name: ., namespace: "voldrain"} else null end)}})}' \
         <<<"$claim" | kubectl apply -f -
 }
 
@@ -33,9 +35,10 @@ reconcile_attachment() {
     name=$(jq -r .metadata.name <<<"$attachment")
     node_id=$(kubectl get csinode "$(jq -r .spec.nodeName <<<"$attachment")" -o 'jsonpath={.spec.drivers[0].nodeID}') || return
     request=$(kubectl get pv "$(jq -r .spec.source.persistentVolumeName <<<"$attachment")" -o json | jq --arg node_id "$node_id" \
-        "$CAPABILITY_FILTER"'.spec | {volume_id: .csi.volumeHandle, node_id: $node_id, volume_capability: capability(.csi.fsType)}') || return
+        "$CAPABILITY_FILTER"'.spec | {volume_id: .csi.volumeHandle, node_id: $node_id, volume_capability: capability(.csi.fsType),
+        volume_context: .csi.volumeAttributes}') || return
     if jq -e .metadata.deletionTimestamp <<<"$attachment"; then
-        jq 'del(.volume_capability)' <<<"$request" | call_driver ControllerUnpublishVolume &&
+        jq 'del(.volume_capability, .volume_context)' <<<"$request" | call_driver ControllerUnpublishVolume &&
             kubectl patch volumeattachment "$name" --type merge -p '{"metadata": {"finalizers": null}}'
     else
         kubectl patch volumeattachment "$name" --type merge -p "$(jq '{metadata: {finalizers: ["voldrain.io/rig"],

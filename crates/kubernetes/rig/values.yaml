@@ -25,5 +25,8 @@ storageClasses:
   - name: xfs
     parameters: {replicas: 3, blockSize: 512, csi.storage.k8s.io/fstype: xfs}
     mountOptions: [noatime]
+  - name: encrypted
+    parameters: {encrypted: true, csi.storage.k8s.io/fstype: ext4, csi.storage.k8s.io/node-stage-secret-name: key,
+      csi.storage.k8s.io/node-stage-secret-namespace: voldrain}
 backup:
   volume: {hostPath: {path: /var/lib/backups, type: DirectoryOrCreate}}

@@ -177,12 +177,21 @@ impl controller_server::Controller for ControllerService {
                 "snapshots, clones and VolumeAttributesClasses are not supported",
             ));
         }
+        let is_encrypted = parse_encryption(&request.parameters)?;
+        if is_encrypted && accesses.iter().any(Access::is_shared) {
+            let message =
+                "an encrypted volume cannot be ReadWriteMany, because two nodes could each give it a key";
+            return Err(Status::invalid_argument(message));
+        }
+        let header_bytes = if is_encrypted { LUKS_HEADER_BYTES } else { 0 };
         let floors = accesses.iter().filter_map(|access| match access.kind {
             AccessType::Mount { file_system, .. } => Some(file_system.get_min_size_bytes()),
             AccessType::Block | AccessType::SharedBlock => None,
         });
-        let sizes =
-            SizeRange::parse(request.capacity_range.unwrap_or_default(), floors.max().unwrap_or_default())?;
+        let sizes = SizeRange::parse(
+            request.capacity_range.unwrap_or_default(),
+            floors.max().unwrap_or(1) + header_bytes,
+        )?;
         let spec = api::VolumeSpec {
             name,
             size: api::Size(sizes.preferred_bytes),
@@ -206,6 +215,10 @@ impl controller_server::Controller for ControllerService {
             volume: Some(Volume {
                 capacity_bytes: volume.size_bytes as i64,
                 volume_id,
+                volume_context: is_encrypted
+                    .then(|| (ENCRYPTED_KEY.into(), "true".into()))
+                    .into_iter()
+                    .collect(),
                 accessible_topology: vec![build_topology()],
             }),
         }))
@@ -226,6 +239,7 @@ impl controller_server::Controller for ControllerService {
         let request = request.into_inner();
         let host_nqn = require_field("node_id", &request.node_id)?.to_owned();
         let access = Access::parse(request.volume_capability.as_ref())?;
+        let endpoints_key = get_endpoints_key(parse_encryption(&request.volume_context)?);
         let volume = self.get_volume(&request.volume_id).await?;
         self.check_host(&host_nqn).await?;
         if volume.shared && !access.is_shared() {
@@ -246,7 +260,7 @@ impl controller_server::Controller for ControllerService {
         let endpoints =
             serde_json::to_string(&endpoints).map_err(|error| Status::internal(error.to_string()))?;
         Ok(Response::new(ControllerPublishVolumeResponse {
-            publish_context: [(ENDPOINTS_KEY.into(), endpoints)].into(),
+            publish_context: [(endpoints_key.into(), endpoints)].into(),
         }))
     }
 

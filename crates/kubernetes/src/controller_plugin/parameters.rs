@@ -8,7 +8,7 @@ use tonic::Status;
 use voldrain_api::{Size, Volume, VolumeSpec, limits};
 use voldrain_types::BLOCK_SIZE;
 
-use crate::csi::CapacityRange;
+use crate::csi::{CapacityRange, ENCRYPTED_KEY, parse_encryption};
 
 const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
 /// Kubernetes adds parameters with this prefix for its own use.
@@ -33,11 +33,12 @@ pub fn parse_parameters(parameters: &BTreeMap<String, String>) -> Result<VolumeS
             "minCopies" => spec.min_copies = Some(parse_value(key, value)?),
             "blockSize" => spec.logical_block_size = Some(parse_value(key, value)?),
             "demotion" => spec.demotion = Some(parse_value(key, value)?),
+            ENCRYPTED_KEY => _ = parse_encryption(parameters)?,
             "maxIops" => spec.max_iops = Some(parse_value(key, value)?),
             "maxBandwidth" => spec.max_bandwidth = Some(Size(parse_value::<ByteSize>(key, value)?.0)),
             _ => {
                 let message = format!(
-                    "unknown parameter {key:?}: expected replicas, minCopies, blockSize, demotion, maxIops or maxBandwidth"
+                    "unknown parameter {key:?}: expected replicas, minCopies, blockSize, demotion, encrypted, maxIops or maxBandwidth"
                 );
                 return Err(Status::invalid_argument(message));
             }
@@ -125,6 +126,7 @@ mod tests {
         assert_eq!(parse_parameters(&claim.into()).unwrap().claim.unwrap(), "shop/db");
         assert_eq!(parse("maxIops", "5000").unwrap().max_iops, Some(5000));
         assert_eq!(parse("maxBandwidth", "200Mi").unwrap().max_bandwidth, Some(Size(200 << 20)));
+        assert!(parse("encrypted", "yes").unwrap_err().message().contains("\"yes\""));
         assert!(parse("replica", "2").unwrap_err().message().contains("\"replica\""));
         assert!(parse("replicas", "two").unwrap_err().message().contains("\"two\""));
     }

@@ -4,6 +4,7 @@ mod capability;
 mod handle;
 mod identity;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -22,9 +23,27 @@ mod messages {
 
 pub const DRIVER_NAME: &str = "csi.voldrain.io";
 /// The key, in a publish context, of the volume's NVMe/TCP endpoints as JSON.
-pub const ENDPOINTS_KEY: &str = "endpoints";
+const ENDPOINTS_KEY: &str = "endpoints";
+/// Replaces that for an encrypted volume, which a node plugin of 0.4.0 then refuses instead of formatting it in clear.
+const ENCRYPTED_ENDPOINTS_KEY: &str = "encrypted-endpoints";
+/// A parameter of a StorageClass, and a key of a volume context.
+pub const ENCRYPTED_KEY: &str = "encrypted";
+/// What the LUKS header takes of an encrypted volume.
+pub const LUKS_HEADER_BYTES: u64 = 2 << 20;
 
 pub type Reply<T> = Result<Response<T>, Status>;
+
+/// Takes the parameters of a StorageClass, or a volume context.
+pub fn parse_encryption(attributes: &BTreeMap<String, String>) -> Result<bool, Status> {
+    let value = attributes.get(ENCRYPTED_KEY).map_or("false", String::as_str);
+    value.parse().map_err(|_| {
+        Status::invalid_argument(format!("{ENCRYPTED_KEY} is {value:?}, expected true or false"))
+    })
+}
+
+pub fn get_endpoints_key(is_encrypted: bool) -> &'static str {
+    if is_encrypted { ENCRYPTED_ENDPOINTS_KEY } else { ENDPOINTS_KEY }
+}
 
 /// Returns the one segment, of all nodes that run the plugin. It keeps pods off other nodes, and the
 /// provisioner publishes capacity only for a segment.

@@ -15,7 +15,7 @@ const BLKID_NOT_FOUND: i32 = 2;
 /// Exit codes of e2fsck below this mean that the file system is, or was made, consistent.
 const E2FSCK_UNCORRECTED: i32 = 4;
 /// The signatures that blkid knows are within this distance of either end.
-const PROBED_BYTES: u64 = 5 << 20;
+pub(super) const PROBED_BYTES: u64 = 5 << 20;
 /// The superblocks of ext4 and XFS and most other signatures are here. mkfs.ext4 writes its own last.
 const HEADER_BYTES: usize = 2048;
 /// Proves that a run of mkfs.xfs by this driver has not ended. `sb_inprogress` alone does not, because a repair
@@ -63,6 +63,13 @@ fn find_signature(
     Ok(found)
 }
 
+/// Returns `None` only for a device that is proven to have no file system or other format.
+pub(super) fn find_device_signature(device: &Path) -> Result<Option<String>> {
+    let mut file = File::open(device).with_context(|| format!("cannot open {}", device.display()))?;
+    let size_bytes = std::io::Seek::seek(&mut file, std::io::SeekFrom::End(0))?;
+    find_signature(&file, size_bytes, || run_blkid(device))
+}
+
 fn write_marker(device: &Path, contents: &[u8]) -> Result<()> {
     let file = File::options().write(true).open(device);
     file.and_then(|file| file.write_all_at(contents, MARKER_OFFSET).and_then(|()| file.sync_all()))
@@ -85,10 +92,8 @@ fn erase_marker(device: &Path) -> Result<()> {
 
 /// Makes `device` ready for a mount of `file_system`. It can be repeated after an interruption.
 pub fn prepare_file_system(device: &Path, file_system: FileSystem, is_read_only: bool) -> Result<()> {
-    let mut file = File::open(device).with_context(|| format!("cannot open {}", device.display()))?;
-    let size_bytes = std::io::Seek::seek(&mut file, std::io::SeekFrom::End(0))?;
     let name = file_system.get_name();
-    match (find_signature(&file, size_bytes, || run_blkid(device))?, file_system) {
+    match (find_device_signature(device)?, file_system) {
         (Some(found), _) if found != name => bail!("the volume holds {found:?}, and {name} was requested"),
         (None, _) if is_read_only => bail!("the volume has no file system, and is requested read-only"),
         (Some(_), _) if is_read_only => Ok(()),
@@ -102,7 +107,8 @@ pub fn prepare_file_system(device: &Path, file_system: FileSystem, is_read_only:
         }
         (None, FileSystem::Xfs) => create_xfs(device),
         (Some(_), FileSystem::Xfs) => {
-            let is_in_progress = read_bytes(&file, 0, HEADER_BYTES)?[XFS_IN_PROGRESS_OFFSET] != 0;
+            let is_in_progress =
+                read_bytes(&File::open(device)?, 0, HEADER_BYTES)?[XFS_IN_PROGRESS_OFFSET] != 0;
             if is_in_progress && has_marker(device)? { create_xfs(device) } else { erase_marker(device) }
         }
     }

@@ -1,6 +1,7 @@
 //! The CSI Node service. Its state is the kernel's: devices in sysfs, and mounts.
 
 mod devices;
+mod encryption;
 mod formatting;
 mod host;
 mod mounts;
@@ -11,9 +12,11 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use tonic::{Request, Response, Status};
+use uuid::Uuid;
 use voldrain_host_agent::VolumeDevice;
 use voldrain_nvme::server::MAX_NAMESPACE_COUNT;
 
+use self::encryption::{Encryption, close_mappings, find_mapping, grow_mapping, zero_unwritten_blocks};
 use self::host::{Host, HostArgs};
 use crate::csi::node_service_capability::{Rpc, rpc};
 use crate::csi::volume_usage::Unit;
@@ -83,35 +86,56 @@ impl NodeService {
 
     async fn wait_for_device(
         &self,
-        volume_id: &str,
+        uuid: Uuid,
         context: &BTreeMap<String, String>,
+        encryption: &Encryption,
     ) -> Result<PathBuf, Status> {
-        let uuid = VolumeHandle::parse(volume_id)?.uuid;
-        let endpoints: Option<Vec<_>> =
-            context.get(ENDPOINTS_KEY).and_then(|text| serde_json::from_str(text).ok());
-        let endpoints = endpoints.ok_or_else(|| {
-            Status::invalid_argument(format!("publish_context lacks valid {ENDPOINTS_KEY}"))
-        })?;
+        let key = get_endpoints_key(encryption.is_enabled());
+        let endpoints: Option<Vec<_>> = context.get(key).and_then(|text| serde_json::from_str(text).ok());
+        let endpoints = endpoints
+            .ok_or_else(|| Status::invalid_argument(format!("publish_context lacks valid {key}")))?;
         Ok(self.host.wait_for_device(uuid, 0, &endpoints).await.map_err(convert_error)?.device.into())
     }
 
-    /// Returns the device of a volume that is staged or published at `path`.
-    async fn find_mounted_device(&self, volume_id: &str, path: &Path) -> Result<VolumeDevice, Status> {
-        let device = self.host.devices.find_device(VolumeHandle::parse(volume_id)?.uuid).await;
-        match device.map_err(convert_error)? {
-            Some(device) if mounts::is_mounted(path, device.device.as_ref()).map_err(convert_error)? => {
-                Ok(device)
-            }
-            _ => Err(Status::not_found(format!("volume {volume_id} is not mounted at {}", path.display()))),
-        }
+    /// Returns the device of a volume that is staged or published at `path`, and its mapping if it is encrypted.
+    async fn find_mounted_device(
+        &self,
+        volume_id: &str,
+        path: &Path,
+    ) -> Result<(VolumeDevice, Option<PathBuf>), Status> {
+        let (uuid, mount_path) = (VolumeHandle::parse(volume_id)?.uuid, path.to_owned());
+        let device = self.host.devices.find_device(uuid).await.map_err(convert_error)?;
+        let find_mount = move || {
+            let Some(device) = device else { return Ok(None) };
+            let mapping = find_mapping(uuid, device.device.as_ref())?;
+            let is_mounted =
+                mounts::is_mounted(&mount_path, mapping.as_deref().unwrap_or(device.device.as_ref()))?;
+            Ok(is_mounted.then_some((device, mapping)))
+        };
+        let found = tokio::task::spawn_blocking(find_mount).await.map_err(anyhow::Error::from).flatten();
+        (found.map_err(convert_error)?).ok_or_else(|| {
+            Status::not_found(format!("volume {volume_id} is not mounted at {}", path.display()))
+        })
     }
 }
 
-/// Mounts the file system on `device` at `path`, in place of a dead mount. Raw block needs nothing.
-fn stage_device(device: &Path, path: &Path, access: &Access) -> anyhow::Result<()> {
-    let AccessType::Mount { file_system, flags } = &access.kind else { return Ok(()) };
+/// Opens an encrypted volume, and mounts the file system, unless it is raw block, at `path` in place of a dead mount.
+/// Returns the device with the plain data.
+fn stage_device(
+    uuid: Uuid,
+    device: &Path,
+    encryption: &Encryption,
+    path: &Path,
+    access: &Access,
+) -> anyhow::Result<PathBuf> {
+    let plain_device = encryption.open_device(uuid, device, access.is_read_only)?;
+    let AccessType::Mount { file_system, flags } = &access.kind else { return Ok(plain_device) };
+    if encryption.is_enabled() && !access.is_read_only && !mounts::is_mounted(path, &plain_device)? {
+        zero_unwritten_blocks(device, &plain_device)?;
+    }
     let flags = Vec::from_iter(flags.iter().cloned().chain(access.is_read_only.then(|| "ro".to_owned())));
-    mounts::mount_device(device, path, *file_system, &flags)
+    mounts::mount_device(&plain_device, path, *file_system, &flags)?;
+    Ok(plain_device)
 }
 
 fn measure_usage(path: &Path, size_bytes: u64) -> anyhow::Result<Vec<VolumeUsage>> {
@@ -152,13 +176,21 @@ impl node_server::Node for NodeService {
         let request = request.into_inner();
         let path = require_path("staging_target_path", &request.staging_target_path)?;
         let access = Access::parse(request.volume_capability.as_ref())?;
-        let device = self.wait_for_device(&request.volume_id, &request.publish_context).await?;
-        self.run_exclusively(&request.volume_id, move || stage_device(&device, &path, &access)).await
+        let encryption = Encryption::parse(&request.volume_context, &request.secrets)?;
+        let uuid = VolumeHandle::parse(&request.volume_id)?.uuid;
+        let device = self.wait_for_device(uuid, &request.publish_context, &encryption).await?;
+        let stage = move || stage_device(uuid, &device, &encryption, &path, &access).map(drop);
+        self.run_exclusively(&request.volume_id, stage).await
     }
 
     async fn node_unstage_volume(&self, request: Request<NodeUnstageVolumeRequest>) -> Reply<Empty> {
         let path = require_path("staging_target_path", &request.get_ref().staging_target_path)?;
-        self.run_exclusively(&request.get_ref().volume_id, move || mounts::unmount_all(&path)).await
+        let handle = VolumeHandle::parse(&request.get_ref().volume_id).ok();
+        let unstage = move || {
+            mounts::unmount_all(&path)?;
+            handle.map_or(Ok(()), |handle| close_mappings(handle.uuid))
+        };
+        self.run_exclusively(&request.get_ref().volume_id, unstage).await
     }
 
     async fn node_publish_volume(&self, request: Request<NodePublishVolumeRequest>) -> Reply<Empty> {
@@ -166,9 +198,13 @@ impl node_server::Node for NodeService {
         let path = require_path("target_path", &request.target_path)?;
         let access = Access::parse(request.volume_capability.as_ref())?;
         let staging_path = require_path("staging_target_path", &request.staging_target_path)?;
-        let device = self.wait_for_device(&request.volume_id, &request.publish_context).await?;
+        let encryption = Encryption::parse(&request.volume_context, &request.secrets)?;
+        let uuid = VolumeHandle::parse(&request.volume_id)?.uuid;
+        let device = self.wait_for_device(uuid, &request.publish_context, &encryption).await?;
         let is_read_only = request.readonly || access.is_read_only;
         let publish = move || {
+            // The kubelet of a node that was fenced still counts its dead mount as staged.
+            let device = stage_device(uuid, &device, &encryption, &staging_path, &access)?;
             if mounts::is_mounted(&path, &device)? && (!is_read_only || mounts::is_read_only(&path)?) {
                 return Ok(());
             }
@@ -184,8 +220,6 @@ impl node_server::Node for NodeService {
                 }
                 return mounts::bind_mount(&device, &path, is_read_only);
             }
-            // The kubelet of a node that was fenced still counts its dead mount as staged.
-            stage_device(&device, &staging_path, &access)?;
             mounts::bind_mount(&staging_path, &path, is_read_only)
         };
         self.run_exclusively(&request.volume_id, publish).await
@@ -202,7 +236,7 @@ impl node_server::Node for NodeService {
     ) -> Reply<NodeExpandVolumeResponse> {
         let request = request.into_inner();
         let path = require_path("volume_path", &request.volume_path)?;
-        self.find_mounted_device(&request.volume_id, &path).await?;
+        let (_, mapping) = self.find_mounted_device(&request.volume_id, &path).await?;
         let uuid = VolumeHandle::parse(&request.volume_id)?.uuid;
         let required_bytes =
             request.capacity_range.unwrap_or_default().required_bytes.try_into().unwrap_or(0);
@@ -212,7 +246,8 @@ impl node_server::Node for NodeService {
         let path =
             if request.staging_target_path.is_empty() { path } else { request.staging_target_path.into() };
         self.run_exclusively(&request.volume_id, move || {
-            mounts::grow_file_system(device.device.as_ref(), &path)
+            mapping.as_deref().map_or(Ok(()), grow_mapping)?;
+            mounts::grow_file_system(mapping.as_deref().unwrap_or(device.device.as_ref()), &path)
         })
         .await?;
         Ok(Response::new(NodeExpandVolumeResponse { capacity_bytes }))
@@ -223,8 +258,9 @@ impl node_server::Node for NodeService {
         request: Request<NodeGetVolumeStatsRequest>,
     ) -> Reply<NodeGetVolumeStatsResponse> {
         let path = require_path("volume_path", &request.get_ref().volume_path)?;
-        let device = self.find_mounted_device(&request.get_ref().volume_id, &path).await?;
-        let usage = tokio::task::spawn_blocking(move || measure_usage(&path, device.size_bytes)).await;
+        let (device, mapping) = self.find_mounted_device(&request.get_ref().volume_id, &path).await?;
+        let size_bytes = device.size_bytes.saturating_sub(mapping.map_or(0, |_| LUKS_HEADER_BYTES));
+        let usage = tokio::task::spawn_blocking(move || measure_usage(&path, size_bytes)).await;
         let usage = usage.map_err(anyhow::Error::from).flatten().map_err(convert_error)?;
         Ok(Response::new(NodeGetVolumeStatsResponse { usage }))
     }

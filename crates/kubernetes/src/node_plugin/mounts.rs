@@ -143,7 +143,7 @@ pub fn grow_file_system(device: &Path, path: &Path) -> Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::path::PathBuf;
 
     use tempfile::TempDir;
@@ -151,13 +151,13 @@ mod tests {
     use super::*;
 
     /// A loop device of 320 MiB, with a directory for its mounts.
-    struct LoopDevice {
-        path: PathBuf,
+    pub struct LoopDevice {
+        pub path: PathBuf,
         directory: TempDir,
     }
 
     impl LoopDevice {
-        fn create() -> Self {
+        pub fn create() -> Self {
             let directory = TempDir::new().unwrap();
             let image = directory.path().join("image");
             File::create(&image).unwrap().set_len(320 << 20).unwrap();
@@ -166,7 +166,7 @@ mod tests {
             Self { path: String::from_utf8(output.unwrap().stdout).unwrap().trim().into(), directory }
         }
 
-        fn grow_image(&self, size_bytes: u64) {
+        pub fn grow_image(&self, size_bytes: u64) {
             let image = File::options().write(true).open(self.directory.path().join("image"));
             image.unwrap().set_len(size_bytes).unwrap();
             run_checked(Command::new("losetup").arg("--set-capacity").arg(&self.path)).unwrap();
