@@ -95,6 +95,8 @@ export interface Volume {
   health: string;
   target_node: string;
   moving_to?: string;
+  owner?: string;
+  claim?: string;
   replicas: { node: string; role: string }[];
   lag?: { nodes: string[] };
   attachments: { host_nqn: string }[];
@@ -138,6 +140,7 @@ export interface ReplicaLatency {
 export interface VolumeActivity extends RequestActivity {
   replicas: ReplicaLatency[];
   slowness: { message: string } | null;
+  used_bytes?: number;
 }
 
 export interface NodeActivity extends RequestActivity {

@@ -59,9 +59,14 @@ export class TimeScale {
   }
 
   /** @param {number} timeMs */
-  getFraction(timeMs) {
+  getOffsetMs(timeMs) {
     const period = this.periods.findLast((period) => period.startMs <= timeMs);
-    return period ? (period.offsetMs + Math.min(timeMs - period.startMs, period.lengthMs)) / this.totalMs : 0;
+    return period ? period.offsetMs + Math.min(timeMs - period.startMs, period.lengthMs) : 0;
+  }
+
+  /** @param {number} timeMs */
+  getFraction(timeMs) {
+    return this.getOffsetMs(timeMs) / this.totalMs;
   }
 
   /**
@@ -121,7 +126,8 @@ export function createTimePlot(title, scale, samples, formatValue) {
     column.style.height = `${Math.max(MIN_BAR_PERCENT, (100 * value) / maxValue)}%`;
     return [column];
   });
-  const caption = `${title}: at most ${formatValue(maxValue)}`;
+  const peak = samples.find(([, value]) => value > 0 && value === maxValue);
+  const caption = `${title}: at most ${formatValue(maxValue)}${peak ? `, at ${formatTime(peak[0])}` : ""}`;
   const plot = createElement("div", "plot", ...columns, ...scale.createSeparators());
   setAttributes(plot, { role: "img", "aria-label": caption });
   return createElement("figure", "", createElement("figcaption", "", caption), plot, scale.createAxis());

@@ -17,7 +17,7 @@ import {
 import { createEventTable } from "./events.js";
 import { compareNames, formatCount, formatDuration, formatQuantity } from "./format.js";
 import { createHistogram, createTimePlot, TimeScale } from "./plots.js";
-import { createRolloutProgress } from "./rollouts.js";
+import { createRolloutProgress, isRolloutFinished } from "./rollouts.js";
 
 /** A node spends no time in these. */
 const IDLE_PHASES = ["pending", "done", "skipped"];
@@ -30,11 +30,23 @@ export function describeLongestWait(volume) {
   return volume.is_rate_limited ? `${wait}; waits at its rate limit are not counted` : wait;
 }
 
-/** @param {VolumeReport} volume */
-export function describeReducedRedundancy(volume) {
+/**
+ * Volumes are measured only while the rollout is at work.
+ * @param {RolloutReport} report
+ */
+function describeStillReduced({ periods, rollout }) {
+  if (isRolloutFinished(rollout)) return "reduced when the rollout ended";
+  return periods.at(-1)?.ended_at_ms === null ? "still reduced" : "reduced when the rollout stopped";
+}
+
+/**
+ * @param {VolumeReport} volume
+ * @param {RolloutReport} report
+ */
+export function describeReducedRedundancy(volume, report) {
   if (volume.reduced_redundancy_ms === 0) return "never";
   const lowest = `down to ${formatQuantity(volume.min_in_sync_count, "replica")}`;
-  return `${formatDuration(1000 * volume.reduced_redundancy_ms)}, ${lowest}${volume.is_still_reduced ? ", still reduced" : ""}`;
+  return `${formatDuration(1000 * volume.reduced_redundancy_ms)}, ${lowest}${volume.is_still_reduced ? `, ${describeStillReduced(report)}` : ""}`;
 }
 
 /**
@@ -48,7 +60,12 @@ export function createMoveList(volume, hasTimes = false) {
       pause_us === null ? "not measured" : formatDuration(pause_us),
     ];
     const time = hasTimes ? [createTime(time_ms), ": "] : [];
-    return createElement("div", "", ...time, `${from} → ${to} (${details.join(", ")})`);
+    return createElement(
+      "div",
+      "",
+      ...time,
+      `${from === to ? `restart on ${to}` : `${from} → ${to}`} (${details.join(", ")})`,
+    );
   });
   const omittedCount = volume.switchover_count + volume.failover_count - lines.length;
   const omitted =
@@ -57,7 +74,8 @@ export function createMoveList(volume, hasTimes = false) {
 }
 
 /** @param {RolloutReport} report */
-function createTotals({ totals, longest_waits, is_final }) {
+function createTotals(report) {
+  const { totals, longest_waits } = report;
   return createFields("cards", [
     ["Longest wait", longest_waits.count > 0 ? formatDuration(longest_waits.max_us) : "none"],
     ["Time at work", formatDuration(1000 * totals.working_time_ms)],
@@ -66,10 +84,7 @@ function createTotals({ totals, longest_waits, is_final }) {
     ["Failovers", formatCount(totals.failover_count), totals.failover_count > 0],
     ["Longest reduced redundancy", formatDuration(1000 * totals.longest_reduced_redundancy_ms)],
     ["Volumes down to one replica", formatCount(totals.single_replica_volume_count)],
-    [
-      is_final ? "Volumes still reduced at the end" : "Volumes still reduced",
-      formatCount(totals.still_reduced_volume_count),
-    ],
+    [`Volumes ${describeStillReduced(report)}`, formatCount(totals.still_reduced_volume_count)],
   ]);
 }
 
@@ -127,6 +142,7 @@ function createPlots({ periods, totals, samples, nodes }) {
       createScrollArea("Timelines", ...sortedNodes.map((node) => createTimeline(node, scale))),
       scale.createAxis(),
     ),
+    createDurationSection(sortedNodes, scale),
   ];
 }
 
@@ -142,14 +158,54 @@ function createScrollArea(label, ...children) {
   });
 }
 
-/** @param {VolumeReport[]} volumes */
-function createVolumeSection(volumes) {
-  const { items, toolbar } = selectPage(volumes, [createSearchBox("Volume name")]);
+/**
+ * Returns how long the node has spent in each phase that it has left, without the time between two windows.
+ * @param {NodeTimeline} node
+ * @param {TimeScale} scale
+ */
+function sumPhaseDurations({ phases }, scale) {
+  /** @type {Map<string, number>} */
+  const durationsMs = new Map();
+  for (const [index, { phase, time_ms }] of phases.slice(0, -1).entries()) {
+    const durationMs = scale.getOffsetMs(phases[index + 1].time_ms) - scale.getOffsetMs(time_ms);
+    if (!IDLE_PHASES.includes(phase)) durationsMs.set(phase, (durationsMs.get(phase) ?? 0) + durationMs);
+  }
+  return durationsMs;
+}
+
+/**
+ * @param {NodeTimeline[]} nodes
+ * @param {TimeScale} scale
+ */
+function createDurationSection(nodes, scale) {
+  const entries = nodes
+    .map((node) => {
+      const durationsMs = sumPhaseDurations(node, scale);
+      return { node, durationsMs, totalMs: [...durationsMs.values()].reduce((sum, value) => sum + value, 0) };
+    })
+    .filter(({ durationsMs }) => durationsMs.size > 0)
+    .sort((left, right) => right.totalMs - left.totalMs);
+  const phases = [...new Set(entries.flatMap(({ durationsMs }) => [...durationsMs.keys()]))];
+  const formatMs = (/** @type {number | undefined} */ value) =>
+    formatDuration(value === undefined ? null : 1000 * value);
+  const rows = entries.map(({ node, durationsMs, totalMs }) => [
+    createLink("nodes", node.name),
+    formatCount(node.wave),
+    formatMs(totalMs),
+    ...phases.map((phase) => formatMs(durationsMs.get(phase))),
+  ]);
+  const table = createTable(["Node", "Wave", "Total", ...phases], rows, "No node has finished a phase.");
+  return createSection("durations", "Nodes, slowest first", createScrollArea("Durations", table));
+}
+
+/** @param {RolloutReport} report */
+function createVolumeSection(report) {
+  const { items, toolbar } = selectPage(report.volumes, [createSearchBox("Volume name")]);
   const rows = items.map((volume) => [
     createLink("volumes", volume.name),
     describeLongestWait(volume),
     volume.longest_wait_at_ms === null ? "" : createTime(volume.longest_wait_at_ms),
-    describeReducedRedundancy(volume),
+    describeReducedRedundancy(volume, report),
     createMoveList(volume),
   ]);
   const header = ["Volume", "Longest wait", "At", "Reduced redundancy", "Moves, and how long each held I/O"];
@@ -192,7 +248,7 @@ export function createReportSections(report) {
       ),
       createSection("pauses", "How long each move held I/O", createHistogram(report.move_pauses, "moves")),
     ),
-    createVolumeSection(report.volumes),
+    createVolumeSection(report),
     createSection(
       "report-events",
       "Who did what",

@@ -22,17 +22,17 @@ const EVENT_COUNT = 25;
 const MOVE_KINDS = ["switchover", "failover", "restore"];
 
 /**
- * The report outlasts the volume's events, which a large rollout displaces.
  * @param {string} name
  * @param {Rollout | undefined} rollout
  */
 async function createRolloutSection(name, rollout) {
-  const volume = rollout && (await fetchReport(rollout, { volume: name }))?.volumes[0];
-  if (!volume) return [];
+  const report = rollout && (await fetchReport(rollout, { volume: name }));
+  const volume = report?.volumes[0];
+  if (!rollout || !report || !volume) return [];
   const fields = createFields("fields", [
     ["Rollout", createLink("rollouts", rollout.label)],
     ["Longest wait", describeLongestWait(volume)],
-    ["Reduced redundancy", describeReducedRedundancy(volume)],
+    ["Reduced redundancy", describeReducedRedundancy(volume, report)],
     ["Moves", createMoveList(volume, true)],
   ]);
   return [createSection("latest-rollout", "In the latest rollout", fields)];
@@ -95,7 +95,7 @@ function createWaitTable(waits) {
     formatDuration(wait.duration_us),
     wait.message,
   ]);
-  return createTable(["Ended", "Wait", "For"], rows, "None that this leader knows of.");
+  return createTable(["Ended", "Wait", "For"], rows, "None in the last week.");
 }
 
 /**
@@ -140,6 +140,9 @@ export async function createVolumePage(name) {
     ["Health", createHealthBadges(volume, blockers)],
     ["Waiting for", volume.message],
     ["Size", formatSize(volume.size_bytes)],
+    ["Used", activity.used_bytes === undefined ? null : formatSize(activity.used_bytes)],
+    ["Owner", volume.owner],
+    ["Claim", volume.claim],
     ["Hosts", hosts.length > 0 ? createElement("div", "", ...hosts) : "none"],
     ["Target", createTarget(volume)],
     [

@@ -1,8 +1,11 @@
 //! Runs a rollout's command and its check for one node, each under its timeout.
 
-use std::process::ExitStatus;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use voldrain_api::{Client, ClientError, ErrorKind, Node};
@@ -18,6 +21,9 @@ const SLOW_ANSWER_DURATION: Duration = Duration::from_secs(2);
 /// How long a new leader gets to find out whether a node still runs.
 const NODE_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// With the rest of a message, this fits the 512 bytes that the controller keeps.
+const MAX_STDERR_BYTES: u64 = 300;
+const STDERR_TIMEOUT: Duration = Duration::from_secs(1);
 const CHECK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub enum CommandResult {
@@ -37,9 +43,43 @@ pub enum CommandResult {
     },
 }
 
-pub fn spawn_shell(command: &mut Command) -> std::io::Result<Child> {
+/// A running command. `tee` copies its stderr, so that it gets no SIGPIPE if the runner dies.
+pub struct Shell {
+    child: Child,
+    tee: Child,
+    stderr_copy: File,
+}
+
+pub fn spawn_shell(command: &mut Command) -> std::io::Result<Shell> {
+    let stderr_copy = File::from(memfd_create("stderr", MemfdFlags::CLOEXEC)?);
+    let mut tee = Command::new("tee");
+    tee.args(["-i", "/dev/stderr"]).stdin(Stdio::piped()).stdout(std::io::stderr());
+    let mut tee = tee.stderr(stderr_copy.try_clone()?).spawn()?;
+    let pipe: Stdio = tee.stdin.take().expect("it is piped").try_into()?;
     // stdout is reserved for the result of `rollout run`.
-    command.stdout(std::io::stderr()).spawn()
+    let child = command.stdout(std::io::stderr()).stderr(pipe).spawn();
+    // Closes this process's end of the pipe.
+    command.stderr(Stdio::inherit());
+    Ok(Shell { child: child?, tee, stderr_copy })
+}
+
+impl Shell {
+    /// Returns `status`, and the end of the command's stderr on one line.
+    async fn describe_failure(mut self, status: ExitStatus) -> String {
+        // A descendant may keep the pipe open.
+        _ = tokio::time::timeout(STDERR_TIMEOUT, self.tee.wait()).await;
+        let size_bytes = self.stderr_copy.metadata().map_or(0, |metadata| metadata.len());
+        let mut bytes = vec![0; size_bytes.min(MAX_STDERR_BYTES) as usize];
+        let result = self.stderr_copy.read_exact_at(&mut bytes, size_bytes.saturating_sub(MAX_STDERR_BYTES));
+        let text = String::from_utf8_lossy(&bytes);
+        let lines =
+            Vec::from_iter(text.split(char::is_control).map(str::trim).filter(|line| !line.is_empty()));
+        if result.is_err() || lines.is_empty() {
+            status.to_string()
+        } else {
+            format!("{status}; stderr: {}", lines.join(" | "))
+        }
+    }
 }
 
 /// Kills `root` and its descendants. A process group of its own would keep ssh from prompting on the terminal.
@@ -65,29 +105,31 @@ fn read_parent_pid(pid: Pid) -> Option<Pid> {
     Pid::from_raw(status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()?)
 }
 
-/// Returns `None` if the shell and its descendants were killed at `deadline`.
+/// Returns the exit status, with its description if it is a failure, or `None` if the shell and its descendants were
+/// killed at `deadline`.
 async fn wait_for_shell(
-    child: std::io::Result<Child>,
+    shell: std::io::Result<Shell>,
     deadline: Instant,
-) -> std::io::Result<Option<ExitStatus>> {
-    let mut child = child?;
-    let Ok(status) = tokio::time::timeout_at(deadline.into(), child.wait()).await else {
+) -> std::io::Result<Option<(ExitStatus, String)>> {
+    let mut shell = shell?;
+    let Ok(status) = tokio::time::timeout_at(deadline.into(), shell.child.wait()).await else {
         // The result is unknown whether or not the kill succeeds.
-        child.id().and_then(|id| Pid::from_raw(id as i32)).into_iter().for_each(kill_process_tree);
+        shell.child.id().and_then(|id| Pid::from_raw(id as i32)).into_iter().for_each(kill_process_tree);
         return Ok(None);
     };
-    status.map(Some)
+    let status = status?;
+    Ok(Some((status, if status.success() { String::new() } else { shell.describe_failure(status).await })))
 }
 
-pub async fn wait_for_command(child: std::io::Result<Child>, deadline: Instant) -> CommandResult {
-    match wait_for_shell(child, deadline).await {
+pub async fn wait_for_command(shell: std::io::Result<Shell>, deadline: Instant) -> CommandResult {
+    match wait_for_shell(shell, deadline).await {
         Err(error) => {
             CommandResult::Failed { message: format!("cannot run sh: {error}"), restart_deadline: None }
         }
         Ok(None) => CommandResult::TimedOut,
-        Ok(Some(status)) if status.success() => CommandResult::Succeeded,
-        Ok(Some(status)) => CommandResult::Failed {
-            message: format!("the command ended with {status}"),
+        Ok(Some((status, _))) if status.success() => CommandResult::Succeeded,
+        Ok(Some((status, description))) => CommandResult::Failed {
+            message: format!("the command ended with {description}"),
             restart_deadline: (status.code() == Some(SSH_DISCONNECT_EXIT_CODE)).then_some(deadline),
         },
     }
@@ -159,8 +201,8 @@ pub async fn run_check(mut command: Command, timeout: Duration) -> CommandResult
     let deadline = Instant::now() + timeout;
     loop {
         let message = match wait_for_shell(spawn_shell(&mut command), deadline).await {
-            Ok(Some(status)) if status.success() => return CommandResult::CheckPassed,
-            Ok(Some(status)) => format!("the check ended with {status}"),
+            Ok(Some((status, _))) if status.success() => return CommandResult::CheckPassed,
+            Ok(Some((_, description))) => format!("the check ended with {description}"),
             Ok(None) => format!("the check had not passed after {}", humantime::format_duration(timeout)),
             Err(error) => format!("cannot run sh: {error}"),
         };

@@ -216,3 +216,23 @@ test("a read-only certificate opens the page under mutual TLS", async ({ workspa
   await expect(page.locator("#connection")).toHaveText("live");
   await expect(page.locator(".tile")).toHaveCount(3);
 });
+
+test("a search of the events finds a volume, a restart in place and a crash before a drain by their names", async ({
+  workspace,
+}) => {
+  await workspace.startCluster("--nodes 4", 0);
+  await workspace.runCommand("create volume orders --size 1MiB --replica-nodes node-0");
+  const page = await workspace.openPage("#/events");
+  await page.getByRole("searchbox").fill("orders");
+  await expect(page.locator("#events")).toContainText("created with size");
+  await workspace.runCommand("cluster kill --dir cluster node-0 node-3");
+  await workspace.runCommand("cluster start --dir cluster node-0");
+  await expect(page.locator("#events")).toContainText("the target restarts on node-0");
+
+  await page.goto(`${workspace.url}/#/`);
+  await expect(page.locator("#warnings")).toContainText("node node-3 is offline");
+  await workspace.runCommand("drain node-3 --label repair --retire");
+  await expect(page.locator("#maintenance")).toContainText("repair");
+  await expect(page.locator("#warnings")).toContainText("node node-3 is offline");
+  await expect(page.locator("#warnings")).not.toContainText("for maintenance");
+});

@@ -64,6 +64,15 @@ test("a rollout's page and its saved report show the same, and the file needs no
     await expect(page.locator("#totals")).toContainText("Volumes moved, of 3030");
     await expect(page.locator(".timeline")).toHaveCount(4);
     await expect(page.locator('.track [data-state="executing"]')).toHaveCount(4);
+    await expect(page.locator("#durations thead")).toContainText(/Total.*executing/);
+    const totals = await page.locator('#durations td[data-title="Total"]').allTextContents();
+    const totalsMs = totals.map(
+      (text) => parseFloat(text) * (text.endsWith("ms") ? 1 : text.endsWith("min") ? 60_000 : 1000),
+    );
+    expect(totalsMs.filter((value) => value > 0)).toHaveLength(4);
+    expect(totalsMs).toEqual(totalsMs.toSorted((left, right) => right - left));
+    await page.getByRole("group", { name: "Durations" }).focus();
+    await expect(page.getByRole("group", { name: "Durations" })).toBeFocused();
     for (const plot of await page.locator(".plot").all())
       await expect(plot.locator("span").first()).toBeVisible();
     const names = page.locator("#report-volumes tbody td:first-child");
@@ -82,4 +91,26 @@ test("a rollout's page and its saved report show the same, and the file needs no
   await page.goto(pathToFileURL(path).href);
   expect(await checkReport()).toEqual(expectedTexts);
   await expect(page.getByRole("link")).toHaveCount(0);
+});
+
+test("a failed command shows its stderr, and a volume that has recovered since is not called reduced", async ({
+  workspace,
+}) => {
+  await workspace.startCluster("--nodes 3", 1);
+  await expect(
+    workspace.runCommand(
+      "rollout run --label kernel --wave-size 1 --exec",
+      "printf 'first\\nno space on %s\\n' {node} >&2; exit 9",
+    ),
+  ).rejects.toThrow(/^no space on node-\d$/m);
+  const page = await workspace.openPage("#/rollouts/kernel");
+  await expect(page.locator("#rollout")).toContainText(
+    /exit status: 9; stderr: first \| no space on node-\d/,
+  );
+  await workspace.runCommand("rollout abort --label kernel");
+  await workspace.runCommand("wait");
+  await page.goto(`${workspace.url}/#/volumes/volume-0`);
+  await expect(page.locator("#volume")).toContainText("healthy");
+  await expect(page.locator("#latest-rollout")).toContainText("down to 2 replicas");
+  await expect(page.locator("#latest-rollout")).not.toContainText("still reduced");
 });
