@@ -77,9 +77,16 @@ check_encryption() {
         ! grep -q $text "$RIG/image" || fail "the storage nodes have the plain text of volume $volume"
     done
 
+    log_step "a clone of a snapshot opens on another machine, and only with the same passphrase"
+    volume=$(kubectl get pvc secret -o 'jsonpath={.spec.volumeName}')
+    run_voldrain create snapshot monday --volume "$volume" >/dev/null
+    run_voldrain create volume clone --from-snapshot "$volume@monday" --owner volumes/voldrain-csi >/dev/null
+    kubectl get pv "$volume" -o json | jq --arg handle "$(run_voldrain get volumes clone -o json | jq -r '"clone=\(.[0].uuid)"')" \
+        '{apiVersion, kind, metadata: {name: "clone"}, spec: (.spec | del(.claimRef) | .csi.volumeHandle = $handle)}' | kubectl apply -f - >/dev/null
+    format_claim clone encrypted 128Mi | sed 's/storageClassName/volumeName: clone, &/' | kubectl apply -f - >/dev/null
     set_secret passphrase=wrong
-    start_pod_after_refusal 'does not unlock' $'passphrase=right\n' secret-reader guest-2 secret 'sleep infinity'
-    [ "$(kubectl exec secret-reader -- cat /data/file)" = $text ] || fail "the encrypted volume lost its data"
+    start_pod_after_refusal 'does not unlock' $'passphrase=right\n' secret-reader guest-2 clone 'sleep infinity'
+    [ "$(kubectl exec secret-reader -- cat /data/file)" = $text ] || fail "the clone lacks the data"
     delete_pod secret-reader
 }
 

@@ -54,7 +54,7 @@ emulate_sidecars() {
     set +e
     while sleep 1; do
         kubectl get pvc,volumeattachment -o json | jq -c '.items[]' | while read -r object; do
-            if jq -e '.status.phase == "Pending"' <<<"$object"; then
+            if jq -e '.status.phase == "Pending" and (.spec.volumeName | not)' <<<"$object"; then
                 provision_claim "$object"
             elif jq -e '.kind == "VolumeAttachment" and (.metadata.deletionTimestamp or (.status.attached | not))' <<<"$object"; then
                 reconcile_attachment "$object"
