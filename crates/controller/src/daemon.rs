@@ -17,7 +17,7 @@ use voldrain_transport::{Credentials, Identity, TlsFiles, resolve_host_aliases};
 use crate::certificates::OwnCertificates;
 use crate::leader::{Leader, ResignationLimits, list_own_hosts, wait_for_own_fault};
 use crate::listener::accept_connections;
-use crate::restore::RestoreDetector;
+use crate::restore::{RestoreDetector, decode_cluster};
 use crate::role::Role;
 use crate::store::leader_url::find_leader_url;
 use crate::store::{Backend, Election, Leadership, Maintenance, Presence, Records, Standby, StoreError};
@@ -295,6 +295,11 @@ impl Supervisor {
                 Ok(Election::Following { leader_name }) => {
                     if let Some(records) = standby.get_records().filter(|_| standby.has_seen_live_leader()) {
                         standby.should_depose_leader |= self.detector.follow_records(records);
+                    }
+                    if let Some(credentials) = self.certificates.get_credentials()
+                        && let Some(Ok(Some(cluster))) = standby.get_records().map(decode_cluster)
+                    {
+                        credentials.set_revocations(&cluster.revocations);
                     }
                     let leader_url =
                         standby.get_records().and_then(|records| find_leader_url(records, &leader_name));

@@ -16,7 +16,7 @@ pub(crate) use self::detection::RestoreDetector;
 pub(crate) use self::watermark::Watermark;
 use crate::store::Records;
 
-fn decode_cluster(records: &Records) -> anyhow::Result<Option<ClusterRecord>> {
+pub(crate) fn decode_cluster(records: &Records) -> anyhow::Result<Option<ClusterRecord>> {
     match records.get(&RecordKey::Cluster.to_string()).map(|bytes| Record::decode(bytes)).transpose()? {
         Some(Record::Cluster(cluster)) => Ok(Some(cluster)),
         _ => Ok(None),

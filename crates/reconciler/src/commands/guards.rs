@@ -2,7 +2,7 @@
 //!
 //! After a rollback, a name that the store lacks may exist on a node that has not reported.
 
-use voldrain_api::{ApiError, DiskAction, ErrorKind, RolloutAction};
+use voldrain_api::{ApiError, DiskAction, ErrorKind, RevocationRequest, RolloutAction};
 
 use super::Command;
 use crate::rollback::cold_start::{check_no_hidden_records, check_volume_witnessed};
@@ -98,7 +98,7 @@ pub fn check_records_confirmed(
         | Command::DeleteHostConflict { .. }
         // The cluster's settings have one version, so this would override a lost history's other quotas or revocations.
         | Command::SetQuota(_)
-        | Command::RevokeCertificate(_)
+        | Command::RevokeCertificate(RevocationRequest { undo: true, .. })
         // A volume that the store lacks may be attached to the host.
         | Command::DeleteHost { .. } => check_all_nodes_heard(cluster),
         Command::Apply(request) => {
@@ -137,6 +137,8 @@ pub fn check_records_confirmed(
         | Command::Drain(_)
         | Command::Evacuate(_)
         | Command::SetBackground(_) => Ok(()),
+        // The unheard node may be the stolen one.
+        Command::RevokeCertificate(_) => Ok(()),
         // No rollout advances while a node is unheard, and nothing moves an unconfirmed volume.
         Command::UpdateRollout { .. } | Command::Rebalance(_) | Command::RebalanceReplicas(_) => Ok(()),
     }

@@ -179,3 +179,16 @@ async fn revoked_node_is_cut_off_under_load_also_from_a_peer_that_restarts_witho
     wait_until("node-3 is online", async || workspace.get_node("node-3").await["online"] == true).await;
     workspace.finish_load(load).await;
 }
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn standby_refuses_a_revoked_certificate() {
+    let workspace = Workspace::with_cluster("--nodes 1 --tls --store etcd --controllers 2").await;
+    write_client_config(&workspace, "reader.toml", "cluster/tls/read-only/local");
+    let client = Client::new(&ClientConfig::load(&workspace.get_path("reader.toml")).unwrap()).unwrap();
+    let count_answers =
+        async || client.get_statuses().await.iter().filter(|(_, status)| status.is_ok()).count();
+    assert_eq!(count_answers().await, 2);
+    workspace.run_ok("certificate revoke --identity read-only/local").await;
+    wait_until("no controller answers", async || count_answers().await == 0).await;
+}
