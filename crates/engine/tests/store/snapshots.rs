@@ -276,9 +276,11 @@ fn scan_reports_lost_versions_only_if_it_starts_below_their_stamps() {
     create_snapshot(&mut store);
     write_checkpoint(&mut store);
     let mut store = reopen_after_power_loss(&disk, store);
-    let mut count_lost_ranges =
-        |after| scan_older_versions(&mut store, REPLICA, select_changes_after(after)).lost_blocks.len();
-    assert_eq!([0, snapshot.0].map(&mut count_lost_ranges), [1, 0]);
+    let count_lost_blocks = |after| {
+        let ranges = scan_older_versions(&mut store, REPLICA, select_changes_after(after)).lost_blocks;
+        ranges.into_iter().flatten().count()
+    };
+    assert_eq!([0, snapshot.0].map(count_lost_blocks), [256, 0]);
 }
 
 #[test]
