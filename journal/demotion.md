@@ -41,7 +41,7 @@ requests in a stall that took over 10 ms, for the three runs.
 The disk stalls for 15% of this run, so the limit of 5% on repeated reads probably explains the late reads. That was not checked. Node CPU for each request without stalls was 233 to 601 µs off, and 283 to 590 µs on.
 The runs vary too much to show whether the goal of 3% holds.
 
-## Open: a member that is slow rather than stalled
+## A member that is slow rather than stalled
 
 [On noisy machines](congestion-pilot.md) demotion lengthened the pauses under overload. The simulator shows the cause with six volumes behind one link of 1 MiB/s. A demoted
 member's entries need no credit, so the volumes run at the speed of the other members and queue up to 512 entries each on that link. When the grants expire, all of them wait for that queue.
@@ -54,10 +54,89 @@ member's entries need no credit, so the volumes run at the speed of the other me
 | Until the member's first reply for that volume, and again only once everything is committed | 4.9 s | 13.4 and 7.1 s | Pass |
 | The same, and only until the first progress of the member's flow control window | 0.30 s | 3.5 and 2.5 s | One of three fails |
 
-Each figure is one seed. The first guess, a shorter grant, was wrong: a burst fills the window within milliseconds, and a longer queue delays the reply that would end it. The last rule is the direction, and is not built.
-It probably needs a limit on each window's bytes without credit as well, derived from that window's recent throughput. Demotion stays off by default until then.
+Each figure is one seed. The first guess, a shorter grant, was wrong: a burst fills the window within milliseconds, and a longer queue delays the reply that would end it.
+
+There were two causes. The entries bypassed flow control, and the end of a grant made one write wait for the whole backlog. The cure (`target/lag.rs`) limits the acknowledgements instead
+of the grant: they may lead the member by a number of entries that grows only while the member has stalled, and falls by a quarter of its progress. With a limit of zero a volume
+behaves as without demotion. The same six volumes gave these longest requests in seconds, from an idle start behind the link of 1 MiB/s, so that the link's first gaps look like a stall:
+
+| Step | 4 KiB, depth 4 | 4 KiB, depth 32 | 32 KiB, depth 4 |
+|---|---|---|---|
+| Without demotion | 0.10 | 1.08 | 0.78 |
+| Entries need credit, and acknowledgements follow the member | 1.80 | 1.67 | 2.07 |
+| No more entries in flight than the hosts have writes. Credit alone let one volume of depth 4 fill a window that all share | 0.17 | 1.41 | 1.59 |
+| The usual latency is the window's, and all that a waiting write needs is sent at once | 0.21 | 2.00 | 1.13 |
+| A write counts once towards its volume's usage, and a starved volume gets its own room | 0.21 | 1.23 | 1.13 |
+
+So a backlog on a saturated member still costs: a third on average, by design, and up to twice for single writes. With windows of 8 KiB and writes of 32 KiB it was three times, for a few seconds.
+That is the price of repaying it. Keeping the backlog would cost nothing, but would leave the member out of sync for as long as the saturation lasts. Two ideas were not built: a small
+standing lag for light volumes beside a slow member, which needs grants that never end, and repaying by a timer instead of whole entries.
+
+A new target has no grant, so a planned switchover now waits for the readmission.
+
+## Why most requests were refused
+
+The refusals of the first pilot were the nodes' own: each request cost one of 20 tokens a second, waits of 5 ms took them all, and a long stall then found none. Now messages and requests have separate
+budgets, a request waits for them in order, and its target withdraws it when the member answers. So a scarce budget raises the delay, and refuses nothing. At a carried load 0.5% were refused, all by the leader.
 
 ## On against off on noisy machines
 
 **Question.** With a lag that grows only during a stall, are the pauses and the throughput of 20 noisy machines at least as good with demotion as without it, at a carried load, in
 overload and on a congested network? One machine cannot answer it, because its nodes stall together.
+
+**Answer.** The harm is gone, and the gain is small. In overload the worst pause is a quarter shorter, and 5% of the throughput is lost. On the congested network one pair of runs was worse.
+The machines, the command and the loads are those of [the first pilot](congestion-pilot.md#method). One build ran with `--demotion` and `--demotion=false` in turn. It took 17 core-hours. No read was wrong.
+
+| IOPS offered | Seed | Demotion | Worst pause, s | IOPS | Write p50; p99; p99.9, ms | Node CPU, µs | Steal, mean; worst % | Demotions; refused | Early writes |
+|---|---|---|---|---|---|---|---|---|---|
+| 30,000 | 2 | Off | 0.47 | 35,900 | 19; 162; 377 | 264 | 11; 50 | | |
+| | | On | 0.43 | 36,000 | 23; 118; 219 | 281 | 13; 56 | 13,986; 67 | 4.4% |
+| 60,000 | 1 | Off | 0.65 | 62,300 | 28; 5,079; 5,177 | 179 | 10; 57 | | |
+| | | On | 0.78 | 63,100 | 35; 5,046; 5,112 | 193 | 9; 46 | 33,642; 172 | 3.6% |
+| 500,000 | 1 | Off | 4.6 | 159,200 | 2,081; 12,059; 16,908 | 108 | 15; 57 | | |
+| | | On | 3.3 | 151,100 | 2,638; 8,847; 10,682 | 123 | 14; 50 | 15,833; 152 | 1.5% |
+| | 2 | Off | 3.6 | 166,900 | 1,958; 10,486; 13,894 | 107 | 14; 46 | | |
+| | | On | 2.7 | 158,400 | 1,966; 10,027; 14,090 | 119 | 12; 34 | 11,446; 42 | 1.8% |
+| 133,000, at 300 Mbit/s | 2 | Off | 6.2 | 48,700 | 2,245; 10,813; 13,369 | 163 | 4; 15 | | |
+| | | On | 8.4 | 46,900 | 2,343; 11,076; 20,447 | 184 | 9; 50 | 15,178; 376 | 6.9% |
+
+The worst pause gains little, because the stalls of a volume's target and of its host are not masked, and on these machines they are as frequent as those of its other members. A wave of 2 nodes in 20 gives a
+quarter of the volumes a standing delta, so the runs with demotion write three copies where the others write two. That is part of the CPU cost and of the lost throughput. The parts were not measured separately.
+
+Where the time goes, in seconds from each command, for the overload with seed 2. The limits are counted as in the first pilot.
+
+| Demotion | Drain: limit; half, 90%, all | Retire | Catch up |
+|---|---|---|---|
+| Off | 0.19; 4.1, 4.4, 4.4 | 0.21; 0.9, 1.8, 1.8 | 2.4; 5.3, 7.7, 7.7 |
+| On | 0.17; 2.0, 2.2, 2.2 | 0.18; 1.4, 2.1, 2.1 | 2.9; 4.4, 7.0, 7.0 |
+
+## Short stalls after the cure
+
+The build before the cure with its default (off) and the build after it with its default (on) ran in turn, three times each, as [above](#gain-by-itself), but with 8 of the 32 cores for each of four simultaneous cases, and four stalls.
+
+| Stall, and volumes | Off, reads; writes | On, reads | On, writes | Longest request, on |
+|---|---|---|---|---|
+| A process; only a replica there | 97 to 99%; 97 to 99% | 0, 0, 0% | 0, 0, 0% | 9.7 ms |
+| The same with 64 KiB | 99 to 100%; 100% | 0, 0, 0% | 0, 0, 0% | 14.6 ms |
+| The same in mid wave, 4 KiB | 97 to 98%; 98 to 99% | 0, 0, 0% | 0.4, 0, 0% | 13.1 ms |
+| A disk; only a replica there | 0%; 98 to 100% | 0, 0, 0% | 0, 0, 0% | 16.0 ms |
+| The same with 64 KiB | 0%; 100% | 0, 0, 0% | 0.4, 1.7, 0% | **46.6 ms** |
+| The same in mid wave, 64 KiB | 0 to 0.5%; 100% | 0.8, 0, 0% | 6.7, 2.0, 3.0% | **47.1 ms** |
+| A disk; the target there | 72 to 78%; 98 to 100% | 0, 0, 0% | 0, 0.8, 0% | 12.1 ms |
+| The same with 64 KiB | 66 to 79%; 100% | 0.2, 0, 0% | 6.0, 6.8, 6.3% | 50.9 ms |
+| The same in mid wave, with the volumes that have no other full replica | 78 to 84%; 100% | 6.4, 5.7, 2.9% | 20.8, 3.1, 12.7% | 305 ms |
+
+Seven requests in ten are reads. The late reads of the first measurement were indeed the limit on repeated reads, which no longer applies to a stalled disk. Eight healthy nodes at 22,000 IOPS used 4.24, 4.22 and 4.01 cores
+without demotion, and 4.24, 4.08 and 4.07 with it. Overloaded during a wave, with a standing delta on most volumes, they completed 86,000 to 104,000 IOPS without it and 80,000 to 87,000 with it, and the worst pauses were
+1.1 to 2.1 s and 1.3 to 2.3 s.
+
+## What the default exposed
+
+Turning it on failed 25 existing tests. Most counted deltas or expected a wait. Four showed gaps, all of availability:
+
+| Gap | Rule now |
+|---|---|
+| A rollout was held for ever on six nodes, because standing deltas occupied the nodes that its forecast needed for new members | The forecast counts a delta that can become a full replica, and a stale one that can rejoin, as the membership does |
+| After a power loss, an erased ephemeral disk waited for an operator if another member had lagged | It is accepted beside `min_copies` members, of which one may lag |
+| A drain named no blocker beside a syncing member that had failed and was not dropped yet | Such a member is no evidence of progress |
+| The count of deltas no longer matched `--dry-run` | Standing deltas have their own counter |

@@ -512,8 +512,9 @@ fn privileged_cut_between_two_nodes_is_named_and_fails_nothing_over() {
 #[test]
 #[ignore = "needs root and nftables"]
 fn privileged_disk_stall_delays_the_writes_of_the_victims_targets() {
-    let report =
-        run_cycle("--nodes 6 --scenario stalls-mid-wave --stall disk --stall-count 2 --stall-gap 300ms");
+    let report = run_cycle(
+        "--nodes 6 --scenario stalls-mid-wave --stall disk --stall-count 2 --stall-gap 300ms --demotion=false",
+    );
     let mut rows = report["stalls"].as_array().unwrap().iter();
     assert!(rows.any(|row| row["group"] == "moved"
         && row["requests"] == "writes"
