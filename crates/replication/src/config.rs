@@ -58,6 +58,12 @@ pub enum Safeguard {
     InSyncReadmission,
     /// I11: a new target starts with the record's lagging set.
     InheritedLag,
+    /// I11: the report that omits a member ends its grant.
+    ReportEndsGrant,
+    /// I11: a new leader calls no member in sync that a deposed one may have demoted. The simulator removes it.
+    UnknownLagAfterElection,
+    /// I11: a new leader starts with the set of a record that allows no grant. The simulator removes it.
+    RecordedLag,
     /// I9: a lagging member's log is not chosen alone.
     LaggingLogChoice,
     /// I4: a member is ready for its promotion only with every acknowledged entry.

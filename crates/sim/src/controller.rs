@@ -1,12 +1,14 @@
 //! A simulated controller: the production reconciler on a simulated store with a leadership lease.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use voldrain_reconciler::{
     Config, FleetMeasurements, Output, Reconciler, Record, RecordKey, StreamId, Transaction,
 };
+use voldrain_replication::Safeguard;
 use voldrain_types::Timestamp;
 use voldrain_types::control::ControllerMessage;
 
@@ -86,6 +88,8 @@ impl ControllerProcess {
             self.term = store.term;
             let records =
                 store.records.values().map(|bytes| Record::decode(bytes).expect("a stored record decodes"));
+            let records =
+                records.map(|record| remove_lag_knowledge(record, environment.settings.removed_safeguard));
             let mut config = Config {
                 rebuild_after: environment.settings.rebuild_after,
                 unix_time_at_origin_ms: UNIX_TIME_AT_START_MS,
@@ -159,6 +163,20 @@ impl ControllerProcess {
             self.renew_lease(environment);
         }
     }
+}
+
+/// Changes a stored record so that a new leader acts as if it lacked `removed_safeguard`.
+fn remove_lag_knowledge(mut record: Record, removed_safeguard: Option<Safeguard>) -> Record {
+    match (&mut record, removed_safeguard) {
+        (Record::Volume(volume), Some(Safeguard::UnknownLagAfterElection)) => {
+            Arc::make_mut(&mut volume.record).allows_demotion = false
+        }
+        (Record::Volume(volume), Some(Safeguard::RecordedLag)) => {
+            Arc::make_mut(&mut volume.record).lagging_nodes.clear()
+        }
+        _ => {}
+    }
+    record
 }
 
 impl Process for ControllerProcess {

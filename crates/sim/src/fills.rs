@@ -95,7 +95,7 @@ impl World {
             source: Some(source),
             replica_nodes: replica_nodes.iter().copied().map(get_node_name).collect(),
             target_node: replica_nodes.first().copied().map(get_node_name),
-            demotion: self.environment.settings.allows_demotion.then_some(true),
+            demotion: Some(self.environment.settings.allows_demotion),
             ..Default::default()
         };
         let request = api::ApplyRequest { volumes: vec![spec], dry_run: false };

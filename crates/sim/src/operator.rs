@@ -232,6 +232,13 @@ impl World {
         self.wait_for_volume(|volume| volume.replicas.len() == usize::from(replica_count))
     }
 
+    pub fn disallow_demotion(&mut self) -> Result<(), Failure> {
+        let request = api::SetVolumeRequest { demotion: Some(false), ..Default::default() };
+        let command = Command::SetVolume { volume: get_volume_name(0), request };
+        self.run_command(|world| world.submit_command(command.clone()))?;
+        Ok(())
+    }
+
     /// Applies the operator's override: the first volume continues from its replica on `node`.
     pub fn recover_volume(&mut self, node: usize) -> Result<(), Failure> {
         self.run_recovery(node, false)

@@ -54,7 +54,6 @@ impl Testbed {
             size: Size(size_bytes),
             replica_nodes: nodes,
             hosts: vec![format!("nqn.2026-01.io.voldrain:{prefix}-host-{host_index}")],
-            // Release 0.4.0 refuses the key, so false is omitted.
             demotion: self.demotion,
             ..VolumeSpec::default()
         };

@@ -28,6 +28,10 @@ fn count_required_members(model: &Model) -> usize {
     counts.min().unwrap()
 }
 
+fn count_deltas(model: &Model) -> u64 {
+    model.get_counters().delta_count + model.get_counters().standing_delta_count
+}
+
 #[test]
 fn three_members_are_required_throughout_a_wave() {
     for (wave, delta_count) in [(&[0][..], 1), (&[1], 1), (&[0, 1], 2)] {
@@ -55,7 +59,7 @@ fn drain_without_retirement_adds_no_delta() {
     let mut model = create_model(5);
     model.drain(&[0], "patch", false);
     model.run_for(Duration::from_secs(10));
-    assert_eq!((model.get_node(0).state, model.get_counters().standing_delta_count), (NodeState::Drained, 0));
+    assert_eq!((model.get_node(0).state, count_deltas(&model)), (NodeState::Drained, 0));
 }
 
 #[test]
@@ -73,7 +77,7 @@ fn retirement_waits_only_briefly_for_a_delta_that_never_becomes_ready() {
     let duration = model.wait_for_state(&[1], NodeState::Retired);
     assert!((Duration::from_secs(2)..Duration::from_secs(3)).contains(&duration), "{duration:?}");
     model.run_for(Duration::from_secs(60));
-    assert!(model.get_counters().standing_delta_count <= 3, "{:?}", model.get_counters());
+    assert!(count_deltas(&model) <= 3, "{:?}", model.get_counters());
 }
 
 #[test]
@@ -82,11 +86,11 @@ fn delta_follows_the_drop_of_a_failed_replica() {
     model.kill_node(1);
     model.wait_until("the drop", |model| model.get_role(1) == Some(Role::Stale));
     model.run_for(Duration::from_secs(1));
-    assert_eq!(model.get_counters().standing_delta_count, 0);
+    assert_eq!(count_deltas(&model), 0);
     model.wait_until("the delta", |model| model.find_node_with_role(Role::Delta).is_some());
     model.start_node(1);
     model.wait_until_healthy();
-    assert_eq!(model.get_counters().standing_delta_count, 1);
+    assert_eq!(count_deltas(&model), 1);
 }
 
 #[test]

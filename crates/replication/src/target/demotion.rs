@@ -265,6 +265,8 @@ impl Target {
             self.members[index].has_caught_up_partly = false;
             self.demotion.grant = Some(Grant { changed_at: now, ..grant });
             self.demotion.delays = [None; 2];
+            self.demotion.is_report_due |=
+                !is_demoted && !env.context.config.has_safeguard(Safeguard::ReportEndsGrant);
             self.demotion.lag_limit = LagLimit::default();
             env.context.statistics.demotion_count += u64::from(is_demoted);
             env.context.credits.request_schedule(Direction::Write);
@@ -326,12 +328,18 @@ impl Target {
         }
         if std::mem::take(&mut self.demotion.is_report_due) {
             self.demotion.report_counter += 1;
+            let mut lagging_nodes = self.demotion.lagging_nodes.clone();
+            if !env.context.config.has_safeguard(Safeguard::ReportEndsGrant)
+                && self.members.get_demoted().is_none()
+            {
+                lagging_nodes.retain(|node| self.demotion.grant.is_none_or(|grant| grant.node != *node));
+            }
             env.context.outputs.push_back(Output::LagReport(LagReport {
                 volume: self.record.id,
                 epoch: self.record.epoch,
                 membership_version: self.record.membership_version,
                 counter: self.demotion.report_counter,
-                lagging_nodes: self.demotion.lagging_nodes.clone(),
+                lagging_nodes,
                 requested_node: self.demotion.requested_node,
             }));
         }

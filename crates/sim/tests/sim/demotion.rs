@@ -51,6 +51,14 @@ fn demote_node_2(world: &mut World) -> Outcome {
     Ok(())
 }
 
+fn fail_over_under_new_leader(world: &mut World) -> Outcome {
+    world.kill_controller(0);
+    world.cut_power(0);
+    world.start_controller(0);
+    wait_for_failover(world)?;
+    read_block(world, 1)
+}
+
 fn check_stall_is_masked(set_stalled: impl Fn(&mut World, bool) + Sync) {
     check_demotion_script(|world| {
         write_blocks(world, 0..BLOCK_COUNT)?;
@@ -176,13 +184,47 @@ fn in_sync_survivor_resumes_alone() {
 
 #[test]
 fn new_leader_fails_over_with_two_members_although_the_target_has_not_reported() {
-    check_demotion_script(|world| {
+    check_demotion_counterexample(Safeguard::UnknownLagAfterElection, |world| {
         demote_node_2(world)?;
-        world.kill_controller(0);
-        world.cut_power(0);
-        world.start_controller(0);
-        wait_for_failover(world)?;
-        read_block(world, 1)
+        fail_over_under_new_leader(world)
+    });
+}
+
+#[test]
+fn new_leader_knows_the_member_that_lagged_when_demotion_was_disallowed() {
+    check_demotion_counterexample(Safeguard::RecordedLag, |world| {
+        demote_node_2(world)?;
+        world.disallow_demotion()?;
+        fail_over_under_new_leader(world)
+    });
+}
+
+#[test]
+fn member_that_stalls_again_under_its_grant_is_still_reported() {
+    check_demotion_counterexample(Safeguard::ReportEndsGrant, |world| {
+        for duration in [STALL / 10, STALL] {
+            world.set_machine_stalled(2, true);
+            world.submit_request(0, 0, Operation::Write, 0);
+            world.run_for(duration)?;
+            world.set_machine_stalled(2, false);
+            world.run_for(STALL / 20)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn no_write_is_acknowledged_early_while_a_new_epoch_is_being_committed() {
+    check_demotion_counterexample(Safeguard::DemotionGrant, |world| {
+        let epoch = world.get_volume(0).unwrap().epoch;
+        world.submit_move(0, 1);
+        world.run_until(STALL, |world| {
+            (world.get_volume(0)?.epoch == epoch).then(|| "the switchover has not started".to_owned())
+        })?;
+        world.cut_off_store(0, seconds(1));
+        world.block_traffic(Node(0), Node(2));
+        world.submit_request(0, 0, Operation::Write, 0);
+        world.run_for(STALL)
     });
 }
 
