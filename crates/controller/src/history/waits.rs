@@ -142,7 +142,9 @@ pub fn add_waits(segments: &mut Segments, mut waits: Vec<SavedWait>) {
     if let Some((&key, last)) = segments.by_key.last_key_value() {
         let is_open = last.contents.item_count < OPEN_WAIT_COUNT
             && last_ms.abs_diff(last.contents.first_ms) < MAX_SPAN_MS;
-        waits.extend(is_open.then(|| decode_waits(last)).unwrap_or_default());
+        if is_open {
+            waits.extend(decode_waits(last));
+        }
         first_key = key + u64::from(!is_open);
     }
     waits.sort_by_key(|wait| wait.ended_at_ms);
