@@ -46,6 +46,8 @@ pub struct SnapshotRequest {
 pub struct SnapshotQuery {
     /// Only the snapshots of this volume. Without it, a volume whose target has not reported to this leader is omitted.
     pub volume: Option<String>,
+    /// Only the snapshots with this name.
+    pub name: Option<String>,
     /// The `next` of the previous page.
     pub after: Option<String>,
     pub limit: Option<usize>,

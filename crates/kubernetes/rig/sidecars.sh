@@ -15,11 +15,28 @@ call_driver() (
 CAPABILITY_FILTER='def capability(fs): {access_mode: {mode: "SINGLE_NODE_WRITER"}}
     + if .volumeMode == "Block" then {block: {}} else {mount: {fs_type: fs}} end;'
 
+# Prints the identifier of the volume of the claim $1.
+get_volume_handle() {
+    kubectl get pv "$(kubectl get pvc "$1" -o 'jsonpath={.spec.volumeName}')" -o 'jsonpath={.spec.csi.volumeHandle}'
+}
+
+# Prints the content source of the claim $1. `create_volume_snapshot` keeps a snapshot's identifier in a file.
+format_content_source() {
+    local name
+    name=$(jq -r .spec.dataSource.name <<<"$1")
+    case $(jq -r .spec.dataSource.kind <<<"$1") in
+    VolumeSnapshot) jq -R '{snapshot: {snapshot_id: .}}' "$RIG/snapshot-$name" ;;
+    PersistentVolumeClaim) get_volume_handle "$name" | jq -R '{volume: {volume_id: .}}' ;;
+    *) echo null ;;
+    esac
+}
+
 provision_claim() {
     local claim=$1 class volume
     class=$(kubectl get storageclass "$(jq -r .spec.storageClassName <<<"$claim")" -o json) || return
     volume=$(jq --argjson class "$class" --argjson bytes "$(jq -r .spec.resources.requests.storage <<<"$claim" | numfmt --from=iec-i)" \
-        "$CAPABILITY_FILTER"'{name: "pvc-\(.metadata.uid)", parameters: ($class.parameters + {"csi.storage.k8s.io/pvc/name": .metadata.name,
+        --argjson volume_content_source "$(format_content_source "$claim")" \
+        "$CAPABILITY_FILTER"'{name: "pvc-\(.metadata.uid)", $volume_content_source, parameters: ($class.parameters + {"csi.storage.k8s.io/pvc/name": .metadata.name,
         "csi.storage.k8s.io/pvc/namespace": .metadata.namespace}), capacity_range: {required_bytes: $bytes},
         volume_capabilities: [.spec | capability($class.parameters["csi.storage.k8s.io/fstype"])]}' <<<"$claim" | call_driver CreateVolume) || return
     jq --argjson class "$class" --argjson volume "$volume" '{apiVersion: "v1", kind: "PersistentVolume", metadata: {name: "pvc-\(.metadata.uid)"},

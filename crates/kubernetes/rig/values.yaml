@@ -19,6 +19,7 @@ sidecars:
   provisioner: example.org/provisioner:1
   attacher: example.org/attacher:1
   resizer: example.org/resizer:1
+  snapshotter: example.org/snapshotter:1
 storageClasses:
   - name: ext4
     parameters: {replicas: 3, csi.storage.k8s.io/fstype: ext4}

@@ -73,8 +73,10 @@ storage:
   allowScaleDown: true
   # For PR_SET_IO_FLUSHER, without which a node can deadlock with a pod on its machine that uses a volume.
   capabilities: [SYS_RESOURCE]
-  # Lines for each node's configuration file.
+  # Lines for each node's configuration file, such as a table [repositories.NAME] for backups.
   configuration: ""
+  # A Secret whose keys appear as files in /repositories, for the credentials_file, key_file and ca_file of such tables.
+  repositorySecret: ""
   resources:
     requests: {cpu: "1", memory: 1Gi}
 
@@ -122,6 +124,13 @@ sidecars:
   provisioner: registry.k8s.io/sig-storage/csi-provisioner:v6.4.1
   attacher: registry.k8s.io/sig-storage/csi-attacher:v4.13.1
   resizer: registry.k8s.io/sig-storage/csi-resizer:v2.3.1
+  snapshotter: registry.k8s.io/sig-storage/csi-snapshotter:v8.7.1
+
+# The chart adds the snapshotter and the VolumeSnapshotClass `voldrain` if the cluster has the API snapshot.storage.k8s.io/v1.
+# With `helm template`, pass that in --api-versions.
+snapshotClass:
+  isDefault: false
+  deletionPolicy: Delete
 
 storageClasses:
   - name: voldrain

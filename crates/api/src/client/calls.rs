@@ -198,6 +198,10 @@ impl Client {
         self.post_json(&["volumes", name, "revert"], request).await
     }
 
+    pub async fn list_snapshot_page(&self, query: &SnapshotQuery) -> Result<Page<Snapshot>> {
+        self.get_json(&["snapshots"], query).await
+    }
+
     pub async fn list_snapshots(&self, query: &SnapshotQuery) -> Result<Vec<Snapshot>> {
         let limit = query.limit.or(Some(limits::MAX_PAGE_SIZE));
         self.list_all_pages("snapshots", |after| SnapshotQuery {

@@ -2,6 +2,7 @@
 
 mod capacity;
 mod parameters;
+mod snapshots;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -99,6 +100,13 @@ impl ControllerService {
         )))
     }
 
+    /// The volume exists, so no error is final. After one of those, the provisioner would forget the volume.
+    async fn wait_for_fill(&self, volume: &api::Volume) -> Result<(), Status> {
+        let result =
+            self.wait_for_condition(volume, Condition::VolumeFilled { volume: volume.name.clone() }).await;
+        result.map_err(|status| Status::deadline_exceeded(status.message()))
+    }
+
     /// Fails unless the controller's word that a volume does not exist can be trusted. One that has lost its
     /// store knows no volume, although the nodes still hold and serve them.
     async fn check_store(&self) -> Result<(), Status> {
@@ -162,9 +170,17 @@ impl controller_server::Controller for ControllerService {
         _: Request<Empty>,
     ) -> Reply<ControllerGetCapabilitiesResponse> {
         use rpc::Type::*;
-        let capabilities =
-            [CreateDeleteVolume, PublishUnpublishVolume, GetCapacity, ExpandVolume, SingleNodeMultiWriter]
-                .map(|kind| ControllerServiceCapability { rpc: Some(Rpc { r#type: kind.into() }) });
+        let capabilities = [
+            CreateDeleteVolume,
+            PublishUnpublishVolume,
+            GetCapacity,
+            ExpandVolume,
+            SingleNodeMultiWriter,
+            CreateDeleteSnapshot,
+            ListSnapshots,
+            CloneVolume,
+        ]
+        .map(|kind| ControllerServiceCapability { rpc: Some(Rpc { r#type: kind.into() }) });
         Ok(Response::new(ControllerGetCapabilitiesResponse { capabilities: capabilities.into() }))
     }
 
@@ -172,10 +188,8 @@ impl controller_server::Controller for ControllerService {
         let request = request.into_inner();
         let name = convert_to_volume_name(require_field("name", &request.name)?);
         let accesses = parse_capabilities(&request.volume_capabilities)?;
-        if request.volume_content_source.is_some() || !request.mutable_parameters.is_empty() {
-            return Err(Status::invalid_argument(
-                "snapshots, clones and VolumeAttributesClasses are not supported",
-            ));
+        if !request.mutable_parameters.is_empty() {
+            return Err(Status::invalid_argument("VolumeAttributesClasses are not supported"));
         }
         let is_encrypted = parse_encryption(&request.parameters)?;
         if is_encrypted && accesses.iter().any(Access::is_shared) {
@@ -188,11 +202,14 @@ impl controller_server::Controller for ControllerService {
             AccessType::Mount { file_system, .. } => Some(file_system.get_min_size_bytes()),
             AccessType::Block | AccessType::SharedBlock => None,
         });
-        let sizes = SizeRange::parse(
-            request.capacity_range.unwrap_or_default(),
-            floors.max().unwrap_or(1) + header_bytes,
-        )?;
-        let spec = api::VolumeSpec {
+        let range = request.capacity_range.unwrap_or_default();
+        let sizes = SizeRange::parse(range, floors.max().unwrap_or(1) + header_bytes)?;
+        let mut spec = api::VolumeSpec {
+            source: request
+                .volume_content_source
+                .as_ref()
+                .map(snapshots::parse_content_source)
+                .transpose()?,
             name,
             size: api::Size(sizes.preferred_bytes),
             shared: Some(accesses.iter().any(Access::is_shared)),
@@ -203,22 +220,37 @@ impl controller_server::Controller for ControllerService {
             Some(volume) if sizes.contains(volume.size_bytes) && has_settings(&volume, &spec) => volume,
             Some(_) => {
                 return Err(Status::already_exists(format!(
-                    "volume {} has another size or other settings",
+                    "volume {} has another size, another source or other settings",
                     spec.name
                 )));
             }
-            None => self.client.create_volume(&spec).await.map_err(convert_error)?,
+            None => {
+                if let Some(source) = &spec.source {
+                    let source_bytes = self.get_source_size(source).await?;
+                    if source_bytes > if range.required_bytes > 0 { sizes.min_bytes } else { sizes.max_bytes }
+                    {
+                        return Err(Status::out_of_range(format!("the source has {source_bytes} bytes")));
+                    }
+                    spec.size.0 = source_bytes.max(sizes.min_bytes);
+                }
+                self.client.create_volume(&spec).await.map_err(convert_error)?
+            }
         };
+        if spec.source.is_some() {
+            self.wait_for_fill(&volume).await?;
+        }
         self.wait_until_ready(&volume).await?;
         let volume_id = VolumeHandle::new(&volume.name, volume.uuid).reference;
         Ok(Response::new(CreateVolumeResponse {
             volume: Some(Volume {
                 capacity_bytes: volume.size_bytes as i64,
                 volume_id,
-                volume_context: is_encrypted
-                    .then(|| (ENCRYPTED_KEY.into(), "true".into()))
+                volume_context: [(ENCRYPTED_KEY, is_encrypted), (COPIED_KEY, spec.source.is_some())]
                     .into_iter()
+                    .filter(|(_, is_set)| *is_set)
+                    .map(|(key, _)| (key.into(), "true".into()))
                     .collect(),
+                content_source: request.volume_content_source,
                 accessible_topology: vec![build_topology()],
             }),
         }))
@@ -227,9 +259,27 @@ impl controller_server::Controller for ControllerService {
     async fn delete_volume(&self, request: Request<DeleteVolumeRequest>) -> Reply<Empty> {
         if let Some(handle) = ignore_missing(VolumeHandle::parse(&request.get_ref().volume_id))? {
             self.check_store().await?;
-            self.client.delete_volume(&handle.reference, &Default::default()).await.map_err(convert_error)?;
+            let query = api::DeleteVolumeQuery { keep_snapshots: true, ..Default::default() };
+            self.client.delete_volume(&handle.reference, &query).await.map_err(convert_error)?;
         }
         Ok(Response::new(Empty {}))
+    }
+
+    async fn create_snapshot(
+        &self,
+        request: Request<CreateSnapshotRequest>,
+    ) -> Reply<CreateSnapshotResponse> {
+        Ok(Response::new(CreateSnapshotResponse {
+            snapshot: Some(self.take_snapshot(request.into_inner()).await?),
+        }))
+    }
+
+    async fn delete_snapshot(&self, request: Request<DeleteSnapshotRequest>) -> Reply<Empty> {
+        self.remove_snapshot(&request.get_ref().snapshot_id).await.map(|()| Response::new(Empty {}))
+    }
+
+    async fn list_snapshots(&self, request: Request<ListSnapshotsRequest>) -> Reply<ListSnapshotsResponse> {
+        self.find_snapshots(request.into_inner()).await.map(Response::new)
     }
 
     async fn controller_publish_volume(

@@ -5,20 +5,24 @@ use std::str::FromStr;
 
 use bytesize::ByteSize;
 use tonic::Status;
-use voldrain_api::{Size, Volume, VolumeSpec, limits};
+use voldrain_api::{Interval, Size, Volume, VolumeSpec, limits};
 use voldrain_types::BLOCK_SIZE;
 
 use crate::csi::{CapacityRange, ENCRYPTED_KEY, parse_encryption};
 
 const DEFAULT_SIZE_BYTES: u64 = 1 << 30;
 /// Kubernetes adds parameters with this prefix for its own use.
-const RESERVED_PREFIX: &str = "csi.storage.k8s.io/";
+pub const RESERVED_PREFIX: &str = "csi.storage.k8s.io/";
 
 fn parse_value<T: FromStr<Err: std::fmt::Display>>(key: &str, value: &str) -> Result<T, Status> {
     let refuse = |error| {
         Status::invalid_argument(format!("the parameter {key} has the invalid value {value:?}: {error}"))
     };
     value.parse().map_err(refuse)
+}
+
+fn parse_interval(key: &str, value: &str) -> Result<Interval, Status> {
+    parse_value::<humantime::Duration>(key, value).map(|duration| Interval(duration.into()))
 }
 
 /// Returns a specification with only the fields that `parameters` set.
@@ -36,9 +40,16 @@ pub fn parse_parameters(parameters: &BTreeMap<String, String>) -> Result<VolumeS
             ENCRYPTED_KEY => _ = parse_encryption(parameters)?,
             "maxIops" => spec.max_iops = Some(parse_value(key, value)?),
             "maxBandwidth" => spec.max_bandwidth = Some(Size(parse_value::<ByteSize>(key, value)?.0)),
+            "snapshotInterval" => spec.schedules.snapshot_interval = Some(parse_interval(key, value)?),
+            "snapshotCount" => spec.schedules.snapshot_count = Some(parse_value(key, value)?),
+            "snapshotSpace" => spec.snapshot_space = Some(Size(parse_value::<ByteSize>(key, value)?.0)),
+            "backupInterval" => spec.schedules.backup_interval = Some(parse_interval(key, value)?),
+            "backupCount" => spec.schedules.backup_count = Some(parse_value(key, value)?),
+            "repository" => spec.schedules.repository = Some(value.clone()),
             _ => {
                 let message = format!(
-                    "unknown parameter {key:?}: expected replicas, minCopies, blockSize, demotion, encrypted, maxIops or maxBandwidth"
+                    "unknown parameter {key:?}: expected replicas, minCopies, blockSize, demotion, encrypted, maxIops, maxBandwidth, \
+                     snapshotInterval, snapshotCount, snapshotSpace, backupInterval, backupCount or repository"
                 );
                 return Err(Status::invalid_argument(message));
             }
@@ -56,6 +67,7 @@ pub fn has_settings(volume: &Volume, spec: &VolumeSpec) -> bool {
         && spec.max_bandwidth.is_none_or(|limit| limit.0 == volume.max_bandwidth.unwrap_or(0))
         && spec.demotion.is_none_or(|demotion| demotion == volume.demotion)
         && spec.shared.is_none_or(|shared| shared == volume.shared)
+        && spec.source == volume.source
 }
 
 /// The sizes that satisfy a request.

@@ -14,6 +14,15 @@ pub fn convert_to_volume_name(name: &str) -> String {
     if name.len() <= MAX_NAME_BYTES && check_name_characters("name", name).is_ok() {
         return name.to_owned();
     }
+    hash_name(name)
+}
+
+/// The same for a snapshot, whose name must not have `@`.
+pub fn convert_to_snapshot_name(name: &str) -> String {
+    if name.contains('@') { hash_name(name) } else { convert_to_volume_name(name) }
+}
+
+fn hash_name(name: &str) -> String {
     format!("csi-{}", Uuid::new_v5(&Uuid::NAMESPACE_OID, name.as_bytes()))
 }
 

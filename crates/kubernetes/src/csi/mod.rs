@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 pub use capability::{Access, AccessType, FileSystem};
-pub use handle::{VolumeHandle, convert_to_volume_name};
+pub use handle::{VolumeHandle, convert_to_snapshot_name, convert_to_volume_name};
 pub use identity::IdentityService;
 pub use messages::*;
 use tokio::net::UnixListener;
@@ -30,6 +30,8 @@ const ENCRYPTED_ENDPOINTS_KEY: &str = "encrypted-endpoints";
 pub const ENCRYPTED_KEY: &str = "encrypted";
 /// What the LUKS header takes of an encrypted volume.
 pub const LUKS_HEADER_BYTES: u64 = 2 << 20;
+/// The key, in a volume context, that marks a copy. Its file system may be smaller than the volume.
+pub const COPIED_KEY: &str = "copied";
 
 pub type Reply<T> = Result<Response<T>, Status>;
 

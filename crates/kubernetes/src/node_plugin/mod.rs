@@ -179,7 +179,12 @@ impl node_server::Node for NodeService {
         let encryption = Encryption::parse(&request.volume_context, &request.secrets)?;
         let uuid = VolumeHandle::parse(&request.volume_id)?.uuid;
         let device = self.wait_for_device(uuid, &request.publish_context, &encryption).await?;
-        let stage = move || stage_device(uuid, &device, &encryption, &path, &access).map(drop);
+        let is_copy = request.volume_context.contains_key(COPIED_KEY);
+        let stage = move || {
+            let device = stage_device(uuid, &device, &encryption, &path, &access)?;
+            let can_grow = is_copy && mounts::is_mounted(&path, &device)? && !mounts::is_read_only(&path)?;
+            if can_grow { mounts::grow_file_system(&device, &path) } else { Ok(()) }
+        };
         self.run_exclusively(&request.volume_id, stage).await
     }
 

@@ -87,6 +87,7 @@ impl Reconciler {
             (volume.observed.snapshots.iter().flatten())
                 .filter(|status| status.snapshot.kind.is_listed())
                 .filter(move |status| (volume.get_record().name.as_str(), status.snapshot.sequence.0) > after)
+                .filter(|status| query.name.as_ref().is_none_or(|name| *name == status.snapshot.name))
                 .map(|status| build_snapshot_view(volume, status))
         });
         Ok(snapshots.take(count).collect())

@@ -14,6 +14,10 @@ impl Target {
     /// Returns `None` unless it has served in `epoch`, and knows every acknowledged write without another member.
     pub fn list_allocation(&self, env: &TargetEnv, epoch: Epoch, first_block: u64) -> Option<Allocation> {
         self.get_committed().filter(|committed| committed.epoch == epoch)?;
+        // Their blocks still change.
+        if self.record.fill.is_some() || self.record.is_salvaging() {
+            return None;
+        }
         let end_block = self.record.size_bytes / BLOCK_BYTES;
         let (mut allocation, mut stride) =
             (Allocation { ranges: Vec::new(), next_block: first_block }, WINDOW_BLOCK_COUNT);

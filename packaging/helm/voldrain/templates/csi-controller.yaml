@@ -7,6 +7,9 @@
 - {apiGroups: [storage.k8s.io], resources: [storageclasses, csinodes, volumeattributesclasses], verbs: [get, list, watch]}
 - {apiGroups: [storage.k8s.io], resources: [volumeattachments], verbs: [get, list, watch, patch]}
 - {apiGroups: [storage.k8s.io], resources: [volumeattachments/status], verbs: [patch]}
+- {apiGroups: [snapshot.storage.k8s.io], resources: [volumesnapshotclasses], verbs: [get, list, watch]}
+- {apiGroups: [snapshot.storage.k8s.io], resources: [volumesnapshots, volumesnapshotcontents], verbs: [get, list, watch, update, patch]}
+- {apiGroups: [snapshot.storage.k8s.io], resources: [volumesnapshotcontents/status], verbs: [update, patch]}
 {{- end }}
 
 {{- define "voldrain.sidecarRules" -}}
@@ -22,6 +25,9 @@
   "provisioner" (list "--default-fstype=ext4" "--extra-create-metadata" "--enable-capacity" "--capacity-ownerref-level=2" "--capacity-for-immediate-binding")
   "attacher" (list "--default-fstype=ext4" "--worker-threads=100")
   "resizer" (list "--handle-volume-inuse-error=false") }}
+{{- if .Capabilities.APIVersions.Has "snapshot.storage.k8s.io/v1" }}
+{{- $_ := set $sidecarArguments "snapshotter" list }}
+{{- end }}
 {{ include "voldrain.serviceAccount" $component }}
 ---
 {{ include "voldrain.role" (list . "csi-controller" "ClusterRole" (include "voldrain.sidecarClusterRules" .)) }}

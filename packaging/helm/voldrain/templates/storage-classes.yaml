@@ -24,3 +24,14 @@ parameters:
   {{ $key | quote }}: {{ include "voldrain.scalar" $value | quote }}
   {{- end }}
 {{- end }}
+{{- if .Capabilities.APIVersions.Has "snapshot.storage.k8s.io/v1" }}
+---
+apiVersion: snapshot.storage.k8s.io/v1
+kind: VolumeSnapshotClass
+metadata:
+  name: voldrain
+  annotations:
+    snapshot.storage.kubernetes.io/is-default-class: {{ (.Values.snapshotClass).isDefault | default false | quote }}
+driver: csi.voldrain.io
+deletionPolicy: {{ (.Values.snapshotClass).deletionPolicy | default "Delete" }}
+{{- end }}

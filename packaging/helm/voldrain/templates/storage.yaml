@@ -100,6 +100,9 @@ spec:
             # At the machine's path, so that `voldrain get disks` names each disk as its operator does.
             - {name: disks, mountPath: {{ quote $disksDirectory }}, mountPropagation: HostToContainer}
             {{- end }}
+            {{- if .Values.storage.repositorySecret }}
+            - {name: repositories, mountPath: /repositories, readOnly: true}
+            {{- end }}
             - {name: tls, mountPath: /tls, readOnly: true}
             - {name: configuration, mountPath: /configuration}
         {{- if .Values.peerRoutes.storage }}
@@ -121,6 +124,11 @@ spec:
         {{- if .Values.storage.disks }}
         - name: disks
           hostPath: {path: {{ quote $disksDirectory }}, type: Directory}
+        {{- end }}
+        {{- with .Values.storage.repositorySecret }}
+        # Optional, so that a node starts without it.
+        - name: repositories
+          secret: {secretName: {{ quote . }}, optional: true, defaultMode: 0400}
         {{- end }}
         # On the machine, so that a node starts while the operator is down.
         - name: tls
