@@ -147,7 +147,13 @@ impl CommandLine {
         let context = Context { config_flag: self.config, output: self.output };
         match self.command {
             Command::Client(command) => {
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                let mut builder = tokio::runtime::Builder::new_current_thread();
+                // Its host, and the decoding of a backup, get cores of their own.
+                if matches!(command, ClientCommand::Transfer(_)) {
+                    builder = tokio::runtime::Builder::new_multi_thread();
+                    builder.worker_threads(crate::transfer::THREAD_COUNT);
+                }
+                let runtime = builder.enable_all().build()?;
                 runtime.block_on(command.run(&context))?;
             }
             Command::Controller(ControllerCommand::Run(arguments)) => {

@@ -14,6 +14,7 @@ use anyhow::Result;
 use crate::context::Context;
 use crate::volume_backups::open_repository;
 
+pub const THREAD_COUNT: usize = 4;
 /// The size of a request to the volume, which is the most that one NVMe command carries.
 const CHUNK_BYTES: usize = 1 << 20;
 /// Chunks in progress at a time, which bounds the memory.
