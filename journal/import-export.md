@@ -12,6 +12,6 @@
 
 **Measured** once on a saturated 32-core Xeon machine (load average 80), with three nodes on tmpfs. A 100 GiB ext4 image with 20 MiB of data was imported in 0.2 s, and exported in 98 s. The command took at most 119 MiB of memory.
 
-**The worst gap** is that export: NVMe reads do not show which blocks are allocated, so every zero crosses the network. The Get LBA Status command would, but the target and the engine do not offer it yet.
+**The worst gap** was that export, because NVMe reads do not show which blocks are allocated. [The target now lists them](backups.md#sparse-exports).
 
 **Mistakes** that an independent check found: a shared volume still took other hosts during its import, an import from a redirected stdin rewound the file, and an export to a name with a trailing slash failed only at its end.

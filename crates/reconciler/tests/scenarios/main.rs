@@ -28,6 +28,7 @@ mod pauses;
 mod pending_fences;
 mod placement;
 mod planning;
+mod protection;
 mod proven_copies;
 mod random_commands;
 mod random_faults;

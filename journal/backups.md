@@ -1,0 +1,28 @@
+# Backups: packs of changed blocks, and a log of manifests
+
+**Problem.** Volumes must survive the loss of a site. A backup must upload little more than what has changed, must neither delay a drain nor fail because of one,
+and 45,000 schedules must not load the control store. [The crate's README](../crates/backup/README.md) has the format.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The unit of change | Content-addressed chunks of 2 MiB. After 1% of random 4 KiB writes, 99% of them have changed (calculated) | The 4 KiB blocks whose stamps follow the previous backup, in packs. No snapshot has to stay for that |
+| Where a request lives | In the leader's memory, like that for a snapshot. A backup takes hours, and would end with its leader | In the volume's record, beside the schedules. Each new target finds it there, and its outcome outlasts an election. That costs two writes for a manual backup |
+| Resuming on another node | Saving progress somewhere | The packs follow from the snapshot and the previous manifest, so the next target computes the same names and skips those that exist |
+| Deletion beside an upload | Sending deletions through the target, which does not exist after a disaster. A lock object, which needs a timeout | Deleting the newest backup appends an empty manifest, so the conditional write orders it with uploads. The price is a full backup after that |
+| A restore's memory | Applying the layers one after the other, which a resumable, ascending fill cannot do. Ranged reads of frames, which need an index | A merge that holds one pack of each layer. A segment's changes are cut into about 16 packs, so those packs are small where there are many layers |
+| When a segment is uploaded whole | Once its increments exceed its base. A volume that was backed up empty and then filled would upload everything again after 1% of changes | Once its layers exceed twice its present data. That takes a second scan of the maps |
+| Who checks a backup's size and owner | The controller, which would need the bucket's secrets | The node, at the start of the restore. The command line checks the size earlier if it can |
+
+## What the plan had missed
+
+- **A conditional write does not exclude a late writer.** Retention frees old numbers, so a frozen target could create manifest 7 after 7 and its packs were deleted. A writer therefore lists the manifests
+  before and after its write, and withdraws a manifest that is not the newest and lacks packs.
+- **An error reply can quote a secret**, such as the session token in a signature mismatch. Every message has the secrets replaced before it reaches a status.
+- **A node with the wrong key** would have written a new volume's backups that no other node can read. A marker object binds the repository to one key.
+- **"No store write" is true of volumes only.** The first test asserted an unchanged revision, and failed: a snapshot is a log entry, so it advances its nodes' store positions as any host write does.
+  The leader writes those at most 100 times a second for the whole fleet, with or without schedules.
+
+## Sparse exports
+
+An export read every zero: 98 s for 100 GiB with 20 MiB of data. NVMe's Get LBA Status would have added a command to the target, the rate limits and the client's state machine, for one user.
+An export is the volume's only host and writes nothing, so a listing stays true without a read's confirmation. It asks the target through the controller instead, and reads a range whole if no answer comes.
