@@ -71,11 +71,10 @@ was offline, and `status` took at most 0.1 s. Their separate gains were not meas
 ## Open
 
 With a queue of 20 ms the window hardly engages, because no barrier is late and packets are dropped instead. That run had no failover, no error and 93% goodput, but one link stalled for 24 s.
-The window would need the sender's drops as a second signal.
+The window needed the sender's drops as a second signal.
 
 Inbound overflow has the same effect. On 20 virtual machines limited to 300 Mbit/s each way, with 200,000 IOPS offered and 50,000 carried, one run had no failover, verdict or error, but a pause of 23 s. 0.4.0 had 2,375 failovers and 8,099 errors.
-TCP had backed off to timeouts of 6.9 s, and two thirds of the sockets with three or more timeouts led to two receivers. A sender's fastest barrier goes elsewhere, so its window sees nothing. [The pilot](congestion-pilot.md) has the runs. The simulator's
-`senders_keep_the_inbound_queue_of_a_congested_receiver_short` is an expected failure for the missing limit, without the drops.
+TCP had backed off to timeouts of 6.9 s, and two thirds of the sockets with three or more timeouts led to two receivers. A sender's fastest barrier goes elsewhere, so its window sees nothing. [The pilot](congestion-pilot.md) has the runs. [A window for each link](link-congestion.md) has since replaced the design below.
 
 ### A design for the inbound limit, not built
 

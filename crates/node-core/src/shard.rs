@@ -273,6 +273,7 @@ fn handle_replicator_output(driver: &mut (impl ShardDriver + ?Sized), output: Ou
             }
         }
         Output::HealthSample(mut sample) => {
+            core.replicator.handle_link_samples(&sample.links);
             let pending = reporter.get_pending();
             sample.shard_index = pending.shard_index;
             pending.health_samples.push(sample);

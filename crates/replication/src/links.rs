@@ -127,6 +127,12 @@ impl Links {
         self.links.get(&key).is_some_and(|link| link.state == LinkState::Up)
     }
 
+    /// Returns the keys of the live links that may exist to `node`.
+    pub fn iter_live_links(&self, node: NodeId) -> impl Iterator<Item = LinkKey> + use<> {
+        let shard_count = self.peers.get(&node).map_or(0, |peer| peer.shard_count);
+        (0..shard_count).map(move |shard| LinkKey { node, shard, class: LinkClass::Live })
+    }
+
     pub fn iter_open_live_links(&self) -> impl Iterator<Item = LinkKey> {
         self.links.keys().copied().filter(|key| key.class == LinkClass::Live && self.is_up(*key))
     }

@@ -14,11 +14,16 @@ const EXTENSION_FACTOR: u32 = 4;
 const MAX_PEAK: Duration = Duration::from_secs(2);
 /// A peer without a reply in this time says nothing about the present queues.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
+/// A queue delays every reply, whereas a peer that is short of CPU answers some promptly within this time.
+const STANDING_DELAY_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct PeerRoundTrips {
     peak: RecentDelay,
     measured_at: Timestamp,
+    shortest: Option<Duration>,
+    /// The last reply that was not late.
+    prompt_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -28,10 +33,43 @@ pub(crate) struct RoundTrips {
 }
 
 impl RoundTrips {
-    pub fn record_round_trip(&mut self, now: Timestamp, node: NodeId, duration: Duration) {
+    /// Records a round trip, which is late if it exceeds the shortest to this run of `node` by over `max_excess`.
+    /// Returns the same as `has_standing_delay`.
+    pub fn record_round_trip(
+        &mut self,
+        now: Timestamp,
+        node: NodeId,
+        duration: Duration,
+        max_excess: Duration,
+    ) -> bool {
         let peer = self.peers.entry(node).or_default();
         peer.peak.record_delay(now, duration.min(MAX_PEAK));
         peer.measured_at = now;
+        let shortest =
+            *peer.shortest.insert(peer.shortest.map_or(duration, |shortest| shortest.min(duration)));
+        if duration <= shortest + max_excess {
+            peer.prompt_at = now;
+        }
+        now > peer.prompt_at + STANDING_DELAY_DURATION
+    }
+
+    /// Whether a round trip of `duration` to `node` is late, and none has been prompt for `STANDING_DELAY_DURATION`.
+    pub fn has_standing_delay(
+        &self,
+        now: Timestamp,
+        node: NodeId,
+        duration: Duration,
+        max_excess: Duration,
+    ) -> bool {
+        self.peers.get(&node).is_some_and(|peer| {
+            duration > peer.shortest.unwrap_or_default() + max_excess
+                && now > peer.prompt_at + STANDING_DELAY_DURATION
+        })
+    }
+
+    /// Returns the number of peers that have answered recently.
+    pub fn count_active_peers(&self, now: Timestamp) -> usize {
+        self.peers.values().filter(|peer| now < peer.measured_at + SAMPLE_LIFETIME).count()
     }
 
     pub fn forget_peer(&mut self, node: NodeId) {
@@ -69,7 +107,7 @@ mod tests {
             let (mut round_trips, now) = (RoundTrips::default(), Duration::from_secs(10));
             for id in 1..300 {
                 let duration = Duration::from_millis(if id <= late_count { 500 } else { 1 });
-                round_trips.record_round_trip(now, NodeId(id), duration);
+                round_trips.record_round_trip(now, NodeId(id), duration, Duration::ZERO);
             }
             round_trips.update_common_peak(now);
             let get_extension_ms = |now, id| round_trips.get_timeout_extension(now, NodeId(id)).as_millis();

@@ -85,22 +85,42 @@ impl World {
     pub fn set_egress_bandwidth(&mut self, index: usize, bytes_per_second: Option<u64>) {
         let queues = &mut self.environment.network.egress_queues;
         queues.remove(&Machine::Node(index));
-        queues.extend(bytes_per_second.map(|rate| (Machine::Node(index), InterfaceQueue::new(rate))));
+        queues.extend(
+            bytes_per_second.map(|rate| (Machine::Node(index), InterfaceQueue::new(rate, Duration::MAX))),
+        );
     }
 
-    /// Passes all that a node receives through one queue, which drops nothing.
-    pub fn set_ingress_bandwidth(&mut self, index: usize, bytes_per_second: u64) {
-        self.environment
-            .network
-            .ingress_queues
-            .insert(Machine::Node(index), InterfaceQueue::new(bytes_per_second));
+    /// Passes all that a node receives through one queue, like `set_egress_bandwidth`.
+    pub fn set_ingress_bandwidth(&mut self, index: usize, bytes_per_second: Option<u64>) {
+        let queues = &mut self.environment.network.ingress_queues;
+        queues.remove(&Machine::Node(index));
+        queues.extend(
+            bytes_per_second.map(|rate| (Machine::Node(index), InterfaceQueue::new(rate, Duration::MAX))),
+        );
+    }
+
+    fn iter_queues(&mut self) -> impl Iterator<Item = &mut InterfaceQueue> {
+        let network = &mut self.environment.network;
+        network.egress_queues.values_mut().chain(network.ingress_queues.values_mut())
+    }
+
+    /// Makes the present egress and ingress queues drop each packet that would wait for longer than `capacity`.
+    pub fn set_queue_capacity(&mut self, capacity: Duration) {
+        self.iter_queues().for_each(|queue| queue.capacity = capacity);
+    }
+
+    /// Returns the largest share of its bytes that one of those queues has dropped since the last call.
+    pub fn take_max_drop_share(&mut self) -> f64 {
+        let shares = self.iter_queues().map(|queue| {
+            std::mem::take(&mut queue.dropped_bytes) as f64
+                / std::mem::take(&mut queue.offered_bytes).max(1) as f64
+        });
+        shares.fold(0.0, f64::max)
     }
 
     /// Returns the longest time that a packet has spent in an egress or ingress queue since the last call.
     pub fn take_max_queue_delay(&mut self) -> Duration {
-        let network = &mut self.environment.network;
-        let queues = network.egress_queues.values_mut().chain(network.ingress_queues.values_mut());
-        queues.map(|queue| std::mem::take(&mut queue.max_delay)).max().unwrap_or_default()
+        self.iter_queues().map(|queue| std::mem::take(&mut queue.max_delay)).max().unwrap_or_default()
     }
 
     /// While `is_hung`, the store of a running node finishes no request.

@@ -2,6 +2,7 @@
 //!
 //! A lost segment with nothing behind it waits for the retransmission timeout (RTO), which is at least
 //! 200 ms by default. With a lower minimum, the RTO still follows the measured round-trip time.
+//! Each further loss of that segment doubles the RTO, by default up to 120 s, so the maximum is lowered too.
 
 mod info;
 mod pacing;
@@ -15,15 +16,19 @@ pub use pacing::{SendPacer, compute_send_interval};
 /// From `linux/tcp.h`.
 const TCP_THIN_LINEAR_TIMEOUTS: libc::c_int = 16;
 /// Likewise, since Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 const TCP_RTO_MIN_US: libc::c_int = 45;
+/// The lowest that Linux accepts. It also shortens the time for which `tcp_retries2` retransmits, from 15 minutes to 14 s.
+const MAXIMUM_RTO_MS: libc::c_int = 1000;
 /// In order of preference. Linux refuses a value that rounds up to less than two timer ticks.
 const MINIMUM_RTOS_US: [libc::c_int; 2] = [5_000, 20_000];
 
-/// Sets `TCP_NODELAY`, and lowers the minimum RTO if the kernel has `TCP_RTO_MIN_US`.
+/// Sets `TCP_NODELAY`, and lowers the minimum and the maximum RTO if the kernel has `TCP_RTO_MIN_US`.
 pub fn set_latency_options(socket: &impl AsFd) -> io::Result<()> {
     // The RTO then does not double while under four segments are in flight, for the first six timeouts.
     if lower_minimum_rto(socket.as_fd()) {
         set_option(socket.as_fd(), TCP_THIN_LINEAR_TIMEOUTS, 1)?;
+        set_option(socket.as_fd(), TCP_RTO_MAX_MS, MAXIMUM_RTO_MS)?;
     }
     socket2::SockRef::from(socket).set_tcp_nodelay(true)
 }

@@ -10,6 +10,7 @@
 
 mod egress;
 mod grants;
+mod link_congestion;
 mod rate_limit;
 mod usage;
 mod window;
@@ -93,6 +94,8 @@ pub(crate) struct Credits {
     /// The windows of links that have entries in flight.
     busy_link_count: usize,
     links: FxHashMap<LinkKey, LinkGrant>,
+    /// The links whose congestion window has a `resumes_at`.
+    paused_resources: Vec<Resource>,
     /// By `Direction`.
     waiting_volumes: [Vec<VolumeId>; 2],
     /// The least usage among the waiting volumes, or else that of the last heavy one, by `Direction`.
@@ -114,6 +117,7 @@ impl Credits {
             egress: EgressWindow::new(config),
             busy_link_count: 0,
             links: FxHashMap::default(),
+            paused_resources: Vec::new(),
             waiting_volumes: Default::default(),
             busy_usage: Default::default(),
             is_schedule_due: [false; 2],
@@ -224,14 +228,47 @@ impl Credits {
             self.unawaited_bytes -= charge.cost_bytes;
         }
         let window = self.get_window(resource);
+        let was_paused = window.congestion.resumes_at.is_some();
         window.remove_charge(charge, finished_at);
         let is_idle = window.get_stall_start().is_none();
+        if window.congestion.resumes_at.is_some() && !was_paused {
+            self.paused_resources.push(resource);
+        }
         self.busy_link_count -= usize::from(is_idle && resource.get_peer().is_some());
         self.request_schedule(if matches!(resource, Resource::LocalReads(_)) {
             Direction::Read
         } else {
             Direction::Write
         });
+    }
+
+    /// Ends the pauses of congested links that are over, and releases the confirmed part of the egress window.
+    pub fn advance(&mut self, now: Timestamp) {
+        self.egress.advance(now);
+        let paused_count = self.paused_resources.len();
+        self.paused_resources.retain(|resource| {
+            let Some(window) = self.windows.get_mut(resource) else { return false };
+            window.congestion.resumes_at.take_if(|time| *time <= now).is_none()
+        });
+        if self.paused_resources.len() < paused_count {
+            self.request_schedule(Direction::Write);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        let times = self
+            .paused_resources
+            .iter()
+            .filter_map(|resource| self.windows.get(resource)?.congestion.resumes_at);
+        times.chain(self.egress.get_next_deadline()).min()
+    }
+
+    /// Records that packets of link `key` from `sent_at` on were late or lost.
+    pub fn record_congestion(&mut self, now: Timestamp, key: LinkKey, sent_at: Timestamp) {
+        for disk in self.links.get(&key).into_iter().flat_map(|link| &link.disks) {
+            let window = self.windows.get_mut(&Resource::Link(key, *disk));
+            window.expect("each listed disk has a window").record_congestion(now, sent_at);
+        }
     }
 
     pub fn set_grant(&mut self, key: LinkKey, byte_count: usize) {
@@ -263,6 +300,7 @@ impl Credits {
 
     /// Returns whether the egress window has room again. If so, all waiting volumes are due. If not, none is.
     pub fn reopen_egress(&mut self) -> bool {
+        self.egress.waiting_count = self.waiting_volumes.iter().map(Vec::len).sum();
         let has_room = self.egress.has_room();
         (self.egress.has_waiters, self.is_schedule_due) = (!has_room, [has_room; 2]);
         has_room

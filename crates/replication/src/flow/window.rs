@@ -11,6 +11,7 @@ use voldrain_types::{BLOCK_SIZE, Timestamp};
 
 use super::CONTENTION_DURATION;
 use super::grants::DEFAULT_GRANT_BYTES;
+use super::link_congestion::CongestionWindow;
 
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 /// The first size, as a multiple of the smallest.
@@ -89,6 +90,7 @@ pub(crate) struct Window {
     pub granted_bytes: Option<usize>,
     /// Lowers `granted_bytes` while the node's network is congested.
     pub(super) egress_limit_bytes: usize,
+    pub(super) congestion: CongestionWindow,
     /// By `Class`.
     in_flight_bytes: [usize; 4],
     round: Round,
@@ -113,6 +115,7 @@ impl Window {
             controller: LatencyController::new(min_bytes * INITIAL_FACTOR),
             granted_bytes: is_remote.then_some(DEFAULT_GRANT_BYTES),
             egress_limit_bytes: usize::MAX,
+            congestion: CongestionWindow::new(min_bytes),
             in_flight_bytes: [0; 4],
             round: Round::default(),
             round_latencies: Default::default(),
@@ -157,6 +160,12 @@ impl Window {
         let min_egress_bytes = self.min_bytes / (2 * SUSTAINED_DIVISOR);
         ((limit_bytes / unit_bytes).max(1) * (unit_bytes / 2))
             .min(egress_bytes.max(min_egress_bytes).next_multiple_of(BLOCK_SIZE))
+            .min(self.congestion.get_part_bytes())
+    }
+
+    /// Records that the link's packets from `sent_at` on were late or lost.
+    pub(super) fn record_congestion(&mut self, now: Timestamp, sent_at: Timestamp) {
+        self.congestion.record_congestion(now, sent_at, self.in_flight_bytes.iter().sum());
     }
 
     /// Returns the class in which there is room for a request of `class`, if there is one.
@@ -165,17 +174,23 @@ impl Window {
         let divisor = if turn == Turn::Overtaking { 2 } else { 1 };
         let granted_bytes = self.granted_bytes.map_or(usize::MAX, |grant| grant.min(self.egress_limit_bytes));
         // Light requests get at most a quarter of the grant and heavy ones the rest, so neither starves the other.
-        if class == Class::Light && light_bytes < self.min_bytes.min(granted_bytes / 4) {
+        if class == Class::Light
+            && light_bytes < self.min_bytes.min(granted_bytes / 4)
+            && self.congestion.has_room(light_bytes + heavy_bytes, 1)
+        {
             return Some(Class::Light);
         }
         if turn == Turn::Unscheduled {
             return None;
         }
-        let max_starved_bytes = (granted_bytes / 4).min(self.min_bytes * INITIAL_FACTOR) / divisor;
+        let max_starved_bytes = ((granted_bytes / 4).min(self.min_bytes * INITIAL_FACTOR) / divisor)
+            .min(self.congestion.get_starved_bytes());
         if class == Class::Starved && (self.granted_bytes.is_none() || starved_bytes < max_starved_bytes) {
             return Some(Class::Starved);
         }
-        if heavy_bytes + starved_bytes >= (granted_bytes - granted_bytes / 4) / divisor {
+        if heavy_bytes + starved_bytes >= (granted_bytes - granted_bytes / 4) / divisor
+            || !self.congestion.has_room(heavy_bytes + starved_bytes + light_bytes, divisor)
+        {
             return None;
         }
         let has_room = heavy_bytes < self.controller.get_size_bytes() / divisor;
@@ -215,6 +230,13 @@ impl Window {
         self.in_flight_bytes[charge.class as usize] -= charge.cost_bytes;
         self.is_overflowing &= self.in_flight_bytes[Class::Unawaited as usize] > 0;
         let Some(now) = finished_at else { return };
+        let flight_bytes = self.in_flight_bytes.iter().sum::<usize>() + charge.cost_bytes;
+        self.congestion.record_delivery(
+            now,
+            now.saturating_sub(charge.sent_at),
+            charge.cost_bytes,
+            flight_bytes,
+        );
         self.last_progress_at = now;
         if charge.class == Class::Heavy {
             self.heavy_period.end = now;

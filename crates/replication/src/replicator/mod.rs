@@ -2,6 +2,7 @@
 
 mod access;
 mod assignments;
+mod congestion;
 mod deletions;
 mod demotions;
 mod disks;
@@ -152,7 +153,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         let masking_deadline = self.context.masking.timers.peek().map(|timer| timer.0.0);
-        [self.next_tick, self.context.credits.egress.get_next_deadline(), masking_deadline]
+        [self.next_tick, self.context.credits.get_next_deadline(), masking_deadline]
             .into_iter()
             .flatten()
             .min()

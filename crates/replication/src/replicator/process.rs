@@ -55,7 +55,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             }
             self.handle_tick();
         }
-        self.context.credits.egress.advance(now);
+        self.context.credits.advance(now);
         loop {
             self.advance_woken_volumes();
             self.schedule_waiting_volumes();

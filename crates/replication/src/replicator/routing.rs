@@ -186,8 +186,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
                 let Some(key) = link else { return };
                 if let Some(sent_at) = self.context.links.get_oldest_barrier_time(key) {
                     let duration = self.context.get_age(sent_at);
-                    self.context.credits.egress.confirm_delivery(sent_at);
-                    self.context.links.round_trips.record_round_trip(self.context.now, key.node, duration);
+                    self.record_round_trip(key, sent_at, duration);
                     self.context.health_meter.record_round_trip(self.context.now, key.node, duration);
                 }
                 self.context.links.handle_barrier_reply(key, barrier, |id| {

@@ -11,6 +11,7 @@ use voldrain_types::health::LinkSample;
 use super::{Machine, Socket};
 
 pub(crate) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(10);
+pub(crate) const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETRANSMISSION_COUNT: u32 = 8;
 
 /// The loss probability and the segment counts of each pair of source and destination.
@@ -65,17 +66,44 @@ pub(crate) struct InterfaceQueue {
     /// When everything that is queued has been sent.
     pub idle_at: Timestamp,
     pub max_delay: Duration,
+    /// A packet that would wait for longer is dropped.
+    pub capacity: Duration,
+    /// This and the next include retransmissions.
+    pub offered_bytes: usize,
+    pub dropped_bytes: usize,
+}
+
+/// The packets of one direction of a connection that a queue has dropped.
+pub(crate) struct Retransmission {
+    pub sizes_bytes: Vec<usize>,
+    /// The packets that would arrive earlier precede the first loss.
+    pub first_due_at: Timestamp,
+    pub due_at: Timestamp,
+    /// It doubles with each attempt that delivers nothing.
+    pub timeout: Duration,
 }
 
 impl InterfaceQueue {
-    pub fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second, idle_at: Timestamp::ZERO, max_delay: Duration::ZERO }
+    pub fn new(bytes_per_second: u64, capacity: Duration) -> Self {
+        Self {
+            bytes_per_second,
+            idle_at: Timestamp::ZERO,
+            max_delay: Duration::ZERO,
+            capacity,
+            offered_bytes: 0,
+            dropped_bytes: 0,
+        }
     }
 
-    /// Returns when a packet of `size_bytes` that is queued at `now` has been sent.
-    pub fn reserve(&mut self, now: Timestamp, size_bytes: usize) -> Timestamp {
+    /// Returns when a packet of `size_bytes` that is queued at `now` has been sent, or `None` if it is dropped.
+    pub fn reserve(&mut self, now: Timestamp, size_bytes: usize) -> Option<Timestamp> {
+        self.offered_bytes += size_bytes;
+        if self.idle_at.saturating_sub(now) > self.capacity {
+            self.dropped_bytes += size_bytes;
+            return None;
+        }
         self.idle_at = self.idle_at.max(now) + get_transfer_time(size_bytes, self.bytes_per_second);
         self.max_delay = self.max_delay.max(self.idle_at - now);
-        self.idle_at
+        Some(self.idle_at)
     }
 }

@@ -4,6 +4,7 @@
 //! Message loss is a reset that discards whatever is in flight.
 
 pub(crate) mod delays;
+mod queues;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use voldrain_storage::Extent;
 use voldrain_types::Timestamp;
 use voldrain_types::control::{ControllerMessage, NodeMessage};
 
-use self::delays::{InterfaceBandwidth, InterfaceQueue, PacketLoss, RETRANSMISSION_TIMEOUT};
+use self::delays::{InterfaceBandwidth, InterfaceQueue, PacketLoss, RETRANSMISSION_TIMEOUT, Retransmission};
 
 const HEADER_BYTES: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -96,6 +97,7 @@ struct End {
     wait_start: Timestamp,
     /// How long the previous one was. It stands for the sender's estimate of the round trip.
     previous_wait: Duration,
+    retransmission: Option<Retransmission>,
 }
 
 pub struct Network {
@@ -166,6 +168,7 @@ impl Network {
                     held_until: self.now,
                     wait_start: self.now,
                     previous_wait: Duration::ZERO,
+                    retransmission: None,
                 },
             );
         }
@@ -285,12 +288,7 @@ impl Network {
 
     /// Returns when the interfaces of both machines have transferred a packet of `size_bytes` to `socket`.
     fn reserve_bandwidth(&mut self, socket: Socket, size_bytes: usize) -> Timestamp {
-        let queue = self.find_peer_machine(socket).and_then(|source| self.egress_queues.get_mut(&source));
-        let mut transferred_at = queue.map_or(self.now, |queue| queue.reserve(self.now, size_bytes));
-        if let Some(queue) = self.ends.get(&socket).and_then(|end| self.ingress_queues.get_mut(&end.machine))
-        {
-            transferred_at = transferred_at.max(queue.reserve(self.now, size_bytes));
-        }
+        let mut transferred_at = self.pass_queues(socket, size_bytes);
         for (direction, end) in [socket.get_peer(), socket].iter().enumerate() {
             if let Some(interface) = self.ends.get(end).and_then(|end| self.interfaces.get_mut(&end.machine))
             {
@@ -364,6 +362,9 @@ impl Network {
     pub fn deliver_next(&mut self) -> Option<(Machine, Socket, Packet)> {
         let (_, socket) = self.arrivals.pop_first()?;
         let source = self.ends.get(&socket.get_peer())?.machine;
+        if self.retransmit_dropped_packets(socket) {
+            return None;
+        }
         let end = self.ends.get_mut(&socket)?;
         let (machine, (arrival, packet)) = (end.machine, end.packets.front()?);
         let due_at = end.held_until.max(*arrival);

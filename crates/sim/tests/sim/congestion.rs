@@ -40,6 +40,7 @@ fn check_loaded_fleet(script: impl Fn(&mut World) -> Outcome) {
         offer_load(&mut world, 2)?;
         script(&mut world)?;
         limit_nodes(&mut world, 0..NODE_COUNT, None);
+        (0..NODE_COUNT).for_each(|node| world.set_ingress_bandwidth(node, None));
         world.wait_for_idle_hosts()?;
         world.check_no_error_within(seconds(15))?;
         world.check_recovery()
@@ -53,8 +54,12 @@ fn limit_nodes(world: &mut World, nodes: Range<usize>, bytes_per_second: Option<
 
 /// Offers 800 requests a second to the volumes in turn. Returns how many the host had room for.
 fn offer_load(world: &mut World, second_count: u64) -> Result<u64, voldrain_sim::Failure> {
+    offer_requests(world, 0..second_count as usize * 800)
+}
+
+fn offer_requests(world: &mut World, steps: Range<usize>) -> Result<u64, voldrain_sim::Failure> {
     let mut request_count = 0;
-    for step in 0..second_count as usize * 800 {
+    for step in steps {
         let (volume, round) = (step % VOLUME_COUNT, step / VOLUME_COUNT);
         let operation = if (round + volume / 2) % 2 == 0 { Operation::Write } else { Operation::Read };
         if world.count_requests_in_flight(0) < MAX_REQUESTS_IN_FLIGHT {
@@ -165,17 +170,93 @@ fn backlog_that_outlasts_the_io_timeout_fails_no_request() -> Outcome {
     check_no_reaction(&world)
 }
 
-/// See docs/known-issues.md. A real queue would drop the excess, and TCP would then back off for seconds.
 #[test]
-#[should_panic(expected = "a packet waited in an inbound queue")]
 fn senders_keep_the_inbound_queue_of_a_congested_receiver_short() {
     check_loaded_fleet(|world| {
-        world.set_ingress_bandwidth(0, BYTES_PER_SECOND);
+        world.set_ingress_bandwidth(0, Some(BYTES_PER_SECOND));
         offer_load(world, 4)?;
         world.take_max_queue_delay();
         offer_load(world, 4)?;
         let queue_delay = world.take_max_queue_delay();
         assert!(queue_delay < MILLISECOND * 350, "a packet waited in an inbound queue for {queue_delay:?}");
+        Ok(())
+    });
+}
+
+/// Returns the largest share of dropped bytes, and the number of requests, in 8 s with queues of 60 ms.
+fn overflow_queues(
+    world: &mut World,
+    egress_count: usize,
+    ingress_count: usize,
+) -> Result<(f64, u64), voldrain_sim::Failure> {
+    limit_nodes(world, 0..egress_count, Some(BYTES_PER_SECOND));
+    (0..ingress_count).for_each(|node| world.set_ingress_bandwidth(node, Some(BYTES_PER_SECOND)));
+    world.set_queue_capacity(MILLISECOND * 60);
+    offer_load(world, 4)?;
+    world.take_max_drop_share();
+    let request_count = offer_load(world, 8)?;
+    Ok((world.take_max_drop_share(), request_count))
+}
+
+#[test]
+fn short_queues_of_all_nodes_drop_little_and_cause_no_reaction() {
+    for (egress_count, ingress_count) in [(NODE_COUNT, 0), (NODE_COUNT, NODE_COUNT)] {
+        check_loaded_fleet(|world| {
+            let (drop_share, request_count) = overflow_queues(world, egress_count, ingress_count)?;
+            assert!(drop_share < 0.15, "a queue dropped {drop_share} of its bytes");
+            assert!(request_count >= 8 * 400 * 65 / 100, "{request_count} requests in 8 s");
+            check_no_reaction(world)
+        });
+    }
+}
+
+/// This and the following tests show the network's entries in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "one receiver dropped")]
+fn short_queue_of_one_receiver_drops_little() {
+    check_loaded_fleet(|world| {
+        let (drop_share, _) = overflow_queues(world, 0, 1)?;
+        assert!(drop_share < 0.15, "one receiver dropped {drop_share} of its bytes");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a large write took")]
+fn large_writes_take_under_5_s_during_congestion() {
+    check_loaded_fleet(|world| {
+        limit_nodes(world, 0..NODE_COUNT, Some(BYTES_PER_SECOND));
+        world.set_deep_writes(0, &[0, 8, 16, 24], 2, 32);
+        offer_load(world, 12)?;
+        let latency = world.take_max_latency();
+        assert!(latency < seconds(5), "a large write took {latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a burst caused a failover")]
+fn first_burst_on_a_slow_network_causes_no_failover() {
+    check_loaded_fleet(|world| {
+        limit_nodes(world, 0..1, Some(BYTES_PER_SECOND));
+        world.set_deep_writes(0, &[0], 4, 32);
+        offer_load(world, 3)?;
+        assert!(world.get_coverage().failover_count == 0, "a burst caused a failover");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the slow node stays in service")]
+fn node_short_of_cpu_is_excluded_during_congestion() {
+    check_loaded_fleet(|world| {
+        limit_nodes(world, 0..NODE_COUNT, Some(BYTES_PER_SECOND));
+        offer_load(world, 4)?;
+        for step in 0..800 {
+            world.set_paused(Machine::Node(0), step % 20 != 19);
+            offer_requests(world, 8 * step..8 * step + 8)?;
+        }
+        assert!(world.list_degraded_nodes() == ["node-0"], "the slow node stays in service");
         Ok(())
     });
 }

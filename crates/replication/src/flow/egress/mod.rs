@@ -15,9 +15,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use voldrain_types::Timestamp;
+use rustc_hash::FxHashMap;
+use voldrain_types::{NodeId, Timestamp};
 
-use self::sizing::{DeliverySample, ONSET_DELAY, UNLIMITED_BYTES, WindowSizer};
+use self::sizing::{DeliverySample, MIN_TARGET_DELAY, UNLIMITED_BYTES, WindowSizer};
 use crate::ReplicationConfig;
 
 /// Bytes that are sent within this time share one `Transmission`.
@@ -33,12 +34,19 @@ const PROBE_INTERVALS: [Duration; 2] = [Duration::from_micros(250), Duration::fr
 const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
 /// Divides `ReplicationConfig::min_window_bytes` for the smallest size of this window.
 const MIN_SIZE_DIVISOR: usize = 4;
+/// Each this many waiting volumes may have the smallest size in flight. A delay that the window does not cause, as under
+/// CPU steal, can hold it at that size, and one turn of hundreds of volumes would then take over 5 s.
+const WAITERS_PER_MIN_SIZE: usize = 64;
 /// A volume's turn ends after this fraction of the size, so that a round of all busy volumes is short.
 const TURN_DIVISOR: usize = 32;
 /// All links may have this many times the size in flight, because entries also wait for the peers' queues and disks.
 const LINK_LIMIT_FACTOR: usize = 3;
 /// One link may have this many times the smallest size in any case, or a large write would send one part at a time.
 const MIN_LINK_LIMIT_FACTOR: usize = 2;
+
+/// Losses on the links to one peer in this many, and at least two, within `LOSS_PERIOD` may be in the node's own queue.
+const PEERS_PER_LOSSY_PEER: usize = 10;
+const LOSS_PERIOD: Duration = Duration::from_millis(500);
 
 /// Aligned so that shards share no cache line.
 #[derive(Debug, Default)]
@@ -102,10 +110,14 @@ pub(crate) struct EgressWindow {
     latest_delay: Duration,
     /// The latest time at which this shard ran late, and by how much.
     latest_pause: (Timestamp, Duration),
+    /// When the link to each peer last lost a segment, within `LOSS_PERIOD`.
+    lossy_peers: FxHashMap<NodeId, Timestamp>,
     next_probe_at: Timestamp,
     next_growth_at: Timestamp,
     /// A volume or a copy has been refused, and the scheduler has not reopened the window since.
     pub has_waiters: bool,
+    /// The reads and the writes of a volume count separately.
+    pub(super) waiting_count: usize,
     /// Since the last health sample.
     pub has_refused: bool,
     /// Since the shard started.
@@ -125,9 +137,11 @@ impl EgressWindow {
             confirmed_through: Timestamp::ZERO,
             latest_delay: Duration::ZERO,
             latest_pause: Default::default(),
+            lossy_peers: FxHashMap::default(),
             next_probe_at: Timestamp::ZERO,
             next_growth_at: Timestamp::ZERO,
             has_waiters: false,
+            waiting_count: 0,
             has_refused: false,
             sent_bytes: 0,
         }
@@ -142,6 +156,7 @@ impl EgressWindow {
         let size_bytes = self.get_size_bytes();
         size_bytes == UNLIMITED_BYTES
             || self.get_flight_bytes() < size_bytes / self.node.flights.len()
+            || self.get_flight_bytes() < self.waiting_count * self.min_bytes / WAITERS_PER_MIN_SIZE
             || self.node.sum_flights() < size_bytes
     }
 
@@ -216,6 +231,26 @@ impl EgressWindow {
         self.confirmed_through = self.confirmed_through.max(sent_at);
     }
 
+    /// Returns the round trip of the last barrier that overtook all others.
+    pub fn get_latest_delay(&self) -> Duration {
+        self.latest_delay
+    }
+
+    pub fn record_loss(&mut self, now: Timestamp, peer: NodeId) {
+        self.lossy_peers.insert(peer, now);
+    }
+
+    /// Lowers the target delay if the links to many peers lose segments. The node's queue then drops packets before
+    /// it reaches that delay.
+    pub fn adjust_target(&mut self, now: Timestamp, count_active_peers: impl FnOnce() -> usize) {
+        self.lossy_peers.retain(|_, time| now < *time + LOSS_PERIOD);
+        let lossy_count = self.lossy_peers.len();
+        if lossy_count >= 2 && lossy_count >= count_active_peers() / PEERS_PER_LOSSY_PEER {
+            self.lossy_peers.clear();
+            self.node.update_size(|sizer| sizer.lower_target(now));
+        }
+    }
+
     /// Records that the shard ran `duration` late. That part of a round trip was in no network queue.
     pub fn record_pause(&mut self, now: Timestamp, duration: Duration) {
         if duration > CLOCK_RESOLUTION {
@@ -236,7 +271,7 @@ impl EgressWindow {
                 size_bytes: last.size_bytes,
                 delivery_time: now.saturating_sub(last.sent_at + pause),
             };
-            if sample.delay > ONSET_DELAY || self.get_size_bytes() < UNLIMITED_BYTES {
+            if sample.delay > MIN_TARGET_DELAY || self.get_size_bytes() < UNLIMITED_BYTES {
                 self.node.update_size(|sizer| sizer.record_sample(now, sample, self.min_bytes));
             }
         }
@@ -268,5 +303,23 @@ impl EgressWindow {
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         self.has_waiters.then_some(self.next_probe_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use voldrain_types::RunId;
+
+    use super::*;
+
+    #[test]
+    fn smallest_size_grows_with_the_number_of_waiting_volumes() {
+        let mut window = EgressWindow::new(&ReplicationConfig::new(RunId(1), 0, 1));
+        window.node.size_bytes.store(window.min_bytes, Relaxed);
+        window.add_bytes(Timestamp::ZERO, 4 * window.min_bytes);
+        for (waiting_count, has_room) in [(200, false), (300, true)] {
+            window.waiting_count = waiting_count;
+            assert_eq!(window.has_room(), has_room);
+        }
     }
 }

@@ -9,8 +9,11 @@ use voldrain_types::{PeakDelay, Timestamp};
 
 /// The time for which the node's own bytes may fill its queue.
 const TARGET_DELAY: Duration = Duration::from_millis(80);
+/// Each signal of a queue that drops packets lowers that time by this factor, down to `MIN_TARGET_DELAY`.
+const TARGET_REDUCTION_FACTOR: f64 = 0.75;
+pub(super) const MIN_TARGET_DELAY: Duration = Duration::from_millis(30);
 /// An unlimited window gets a size at this delay, because a queue that starts to fill overshoots it several times.
-pub(super) const ONSET_DELAY: Duration = Duration::from_millis(50);
+const ONSET_DELAY: Duration = Duration::from_millis(50);
 pub(super) const UNLIMITED_BYTES: usize = 256 << 20;
 /// One sample raises the size to at most this multiple of the part that was in use.
 const MAX_GROWTH_FACTOR: usize = 2;
@@ -53,6 +56,8 @@ pub(super) struct WindowSizer {
     size_bytes: usize,
     /// The part of the delay that a smaller window would not remove.
     base_delay: PeakDelay<30>,
+    /// What `lower_target` has subtracted from `TARGET_DELAY`.
+    target_deficit: PeakDelay<5>,
     reduction: Option<Reduction>,
     /// When the present run of quiet samples began.
     quiet_since: Option<Timestamp>,
@@ -65,6 +70,7 @@ impl Default for WindowSizer {
         Self {
             size_bytes: UNLIMITED_BYTES,
             base_delay: PeakDelay::default(),
+            target_deficit: PeakDelay::default(),
             reduction: None,
             quiet_since: None,
             growth_start: Timestamp::ZERO,
@@ -77,16 +83,26 @@ impl WindowSizer {
         self.size_bytes
     }
 
+    fn get_queue_target(&self, now: Timestamp) -> Duration {
+        TARGET_DELAY.saturating_sub(self.target_deficit.get_delay(now))
+    }
+
+    pub fn lower_target(&mut self, now: Timestamp) {
+        let target = self.get_queue_target(now).mul_f64(TARGET_REDUCTION_FACTOR).max(MIN_TARGET_DELAY);
+        self.target_deficit = PeakDelay::new(now, TARGET_DELAY - target);
+    }
+
     pub fn record_sample(&mut self, now: Timestamp, sample: DeliverySample, min_bytes: usize) {
         let DeliverySample { delay, flight_bytes, delivery_time, .. } = sample;
         let base_delay = self.base_delay.get_delay(now).min(delay);
         self.base_delay = PeakDelay::new(now, base_delay);
-        let target = base_delay + TARGET_DELAY;
+        let queue_target = self.get_queue_target(now);
+        let target = base_delay + queue_target;
         let bytes_per_second =
             flight_bytes as f64 / delivery_time.max(Duration::from_micros(1)).as_secs_f64();
         let target_bytes = (bytes_per_second * target.as_secs_f64()) as usize;
         tracing::trace!(?sample, ?base_delay, self.size_bytes, "an egress sample");
-        let is_quiet = delay <= MAX_QUIET_DELAY && flight_bytes < sample.size_bytes;
+        let is_quiet = delay <= MAX_QUIET_DELAY.min(queue_target / 2) && flight_bytes < sample.size_bytes;
         self.quiet_since = is_quiet.then(|| self.quiet_since.unwrap_or(now));
         if self.quiet_since.is_some_and(|start| now >= start + QUIET_DURATION) {
             self.size_bytes = UNLIMITED_BYTES;

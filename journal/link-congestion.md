@@ -1,0 +1,66 @@
+# A congestion window for each link
+
+**Question for many machines.** On 20 machines with a limit of 300 Mbit/s each way, volumes paused for 9 to 23 s, with TCP backoff towards a few receivers. Does a window for each link remove that, and which of its parts are needed? One machine scales the rates down 25 times but not the size of a packet or of a write, so its queues hold too few of either.
+
+**Answer.** Yes: the worst pause fell from 24 s to 3.6 and 4.2 s, and a catch-up that had not finished after 30 s took 8 s, for 7 to 9% of the throughput. One run with a machine at 54% steal had 11 s, which led to a further rule.
+
+## The rule
+
+A lost segment or a standing delay on one link halves that link's window. The same on a tenth of the links lowers the target delay of the egress window.
+
+| Option | Verdict |
+|---|---|
+| Grants from the receiver, as [first designed](egress-window.md#a-design-for-the-inbound-limit-not-built) | Not built. Each change needs a message on 600 links, senders of 0.4.0 ignore small grants, and a bottleneck between two racks is at no receiver |
+| `TCP_RTO_MAX_MS` of 1 s | Kept, because a backoff of 7 s is a pause of 7 s. Alone it gained nothing below: the queue stays full, and every attempt is lost |
+| Reno instead of BBR | 22 s instead of 30. Not kept: its smallest window, a segment for each of hundreds of connections, is still too much |
+| Reconnect a link that has backed off | Not built. It resends every entry, and the lower maximum does the same for nothing |
+| **A window for each link at the sender** | No new message, and it works beside 0.4.0 |
+
+A queue that is limited in bytes drops large packets and still takes small ones. So barriers on idle links stay prompt while data is lost again and again, which is why the egress window saw nothing.
+The limit on the timeout has a side effect, which `tcp_model_timeout` in Linux's `tcp_timer.c` shows: `tcp_retries2` then lasts 14.4 s instead of 925.
+
+## On 20 machines
+
+The machines and the command are those of [the pilot](congestion-pilot.md), with `--away 5s`. Each row is one run, and the last column is the steal of the worst machine. No run had a failover or an I/O error.
+
+| 300 Mbit/s, 200,000 IOPS offered | Worst pause, s | Drain; catch-up, s | IOPS | Round trip p50, ms | Steal, % |
+|---|---|---|---|---|---|
+| ad0eba0d | 23.7 | 7.8; over 30 | 47,700 | 96 | Not kept |
+| The links' windows and the timeout of 1 s | 5.5 | 5.2; 9.5 | 49,000 | 59 | 16 |
+| And the lower target, after losses or late barriers | 3.6 | 2.8; 7.5 | 43,500 | 39 | 35 |
+| The same after losses only | 4.2 | 5.0; 8.3 | 44,400 | 41 | 45 |
+| The same, and only a standing delay counts | **11.1** | 5.2; 10.2 | 43,400 | 42 | 54 |
+
+| No limit, 500,000 IOPS offered | Worst pause, s | IOPS | Steal, % |
+|---|---|---|---|
+| ad0eba0d | 1.3 | 180,000 | 28 |
+| Each barrier that is 150 ms late is a signal | 3.0 | 170,000 | 33 |
+| Each that is 400 ms late | 1.3 | 180,000 | 17 |
+| Only a standing delay of 150 ms | 2.1 | 163,000 | 56 |
+
+Steal differed more than the builds did, so the second table shows only that the cost is small. A peer that is short of CPU answers some barriers promptly, and a full queue none, hence the last rule.
+
+All long pauses of the run with 11 s waited for the egress window of the machine with 54% steal. Its round trips were long whatever it sent, which holds the window at 64 KiB. One turn of 300 waiting flows then takes 5 to 10 s. So each
+waiting flow now adds 1 KiB to the smallest size, and the target ends at 30 ms instead of 20.
+
+## On one machine
+
+This is the rig of [the benchmarks](../docs/benchmarks.md#congestion) at 12 Mbit/s. An inbound limit is a `tbf` on the bridge's side of each interface, and packets are routed, because TCP otherwise sees that queue as its own machine's. The cells are the worst pauses of single runs in seconds, on four cores of
+a busy machine or of a virtual one, with the share of packets that the worst queue dropped.
+
+| Queue | ad0eba0d | Timeout of 1 s alone | With the windows, in several variants |
+|---|---|---|---|
+| 50 ms each way, on all nodes | 30 (22%) | 30 (14%) | 6.9 to 19 (2 to 5%) |
+| 20 ms outbound, on all nodes | 9.7 (25%), and 24 earlier | 16 (21%) | 8.1 to 13 (14 to 23%), and 19 to 25 (33%) without the signal of silent links |
+| 100 ms inbound, on two nodes | 8.3 (5%) | 15 (12%) | 4.2 to 20 (4 to 12%) |
+
+In the simulator, outbound queues of 60 ms dropped 66 to 69% of the bytes without the windows, 7 to 41% with the links' windows, and 2 to 6% with the lower target too. Inbound queues on all nodes dropped 6% with one shard, and 40% with three.
+
+## Wrong guesses, and what is open
+
+- **That one part in flight is little enough.** With 23 senders it is more than the queue, so the size can fall to a quarter of a part.
+- **That a starved volume's minimum rate may follow the last latency.** Retransmissions raised that latency, and so the load. It follows the recent minimum.
+- **That late barriers on many links mean a queue that drops.** Behind a long queue they mean a backlog in the sockets, and the lower target cut the goodput from 88 to 77%. A link that is silent does mean it.
+- **That the longest pauses behind a long queue are large writes.** Most were small writes that the cluster served in 0.2 s. The load generator had not submitted them, because slow reads held all 64 entries of the volume's queue. A run of 20 reads at the fair share of 3 a second is 7 s. Delaying the volume's writes would hide that from the meter, and was not done.
+- **One overloaded receiver is not cured.** What hosts send is a third of its load, and no window limits it. Nor does one limit the entries that probe a degraded node.
+- **A first burst can pass for a power loss.** At 12 Mbit/s, the two copies of one write of 256 KiB hold a heartbeat for 350 ms. That caused one node's failovers in 5 of 17 runs of one workload, and in none of 42 when the limit began 2 s earlier, with or without the windows. No feedback is that early, and a longer timeout would miss the goal for a power loss.
