@@ -1,15 +1,16 @@
 //! Path selection, and the fair admission of requests to associations.
 //!
-//! Each volume has four lanes, for small and large reads and writes. The lanes that share an association
-//! take turns, and a busy lane leaves room for quiet ones, so neither a stalled volume nor a 1 MiB
+//! Each volume has five lanes, for small and large reads and writes, and for commit logs. The lanes that share an
+//! association take turns, and a busy lane leaves room for quiet ones, so neither a stalled volume nor a 1 MiB
 //! writer can fill the queue ahead of a depth-1 writer, and no read waits for the volume's slow writes.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use voldrain_types::Timestamp;
+use voldrain_types::{BLOCK_SIZE, CommitLogDetector, SequenceNumber, Timestamp};
 
 use super::transmit::MAX_DATA_PDU_BYTES;
 use super::{Event, HostMachine, Operation, VolumeKey};
@@ -30,16 +31,42 @@ const BUSY_LANE_COMMAND_COUNT: usize = 4;
 const MIN_PUSHBACK_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LaneKind {
+    SmallWrites,
+    SmallReads,
+    LargeWrites,
+    LargeReads,
+    /// The small writes of commit logs, while other small writes wait.
+    Commits,
+}
+
+const LANE_KINDS: [LaneKind; 5] = [
+    LaneKind::Commits,
+    LaneKind::SmallWrites,
+    LaneKind::SmallReads,
+    LaneKind::LargeWrites,
+    LaneKind::LargeReads,
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LaneKey {
     pub volume: VolumeKey,
-    is_large: bool,
-    is_read: bool,
+    kind: LaneKind,
 }
 
 impl LaneKey {
     fn get_index(self) -> usize {
-        2 * usize::from(self.is_large) + usize::from(self.is_read)
+        self.kind as usize
     }
+
+    fn is_large(self) -> bool {
+        matches!(self.kind, LaneKind::LargeWrites | LaneKind::LargeReads)
+    }
+}
+
+fn get_covering_blocks(operation: &Operation) -> Range<u64> {
+    let (start, block_bytes) = (operation.get_offset_bytes(), BLOCK_SIZE as u64);
+    start / block_bytes..(start + operation.get_length_bytes()).div_ceil(block_bytes)
 }
 
 #[derive(Default)]
@@ -67,10 +94,43 @@ pub(super) struct VolumeState {
     /// Among paths of equal access the first is used. A path that turns optimized moves to the
     /// front. A new path goes to the back, because a node that was away may report an old state.
     pub paths: SmallVec<[Path; 3]>,
-    lanes: [Lane; 4],
+    lanes: [Lane; LANE_KINDS.len()],
+    commit_logs: CommitLogDetector,
+    /// Numbers the completed writes for `commit_logs`.
+    last_completion: SequenceNumber,
 }
 
 impl VolumeState {
+    fn has_waiting_small_writes(&self) -> bool {
+        !self.lanes[LaneKind::SmallWrites as usize].waiting.is_empty()
+    }
+
+    fn choose_lane(&mut self, operation: &Operation) -> LaneKind {
+        let is_large = operation.get_transfer_bytes() > MAX_DATA_PDU_BYTES;
+        match operation {
+            Operation::Read { .. } if is_large => LaneKind::LargeReads,
+            Operation::Read { .. } => LaneKind::SmallReads,
+            _ if is_large => LaneKind::LargeWrites,
+            Operation::Write { .. }
+                if self.has_waiting_small_writes()
+                    && self
+                        .commit_logs
+                        .take_predecessor(&get_covering_blocks(operation), self.last_completion) =>
+            {
+                LaneKind::Commits
+            }
+            _ => LaneKind::SmallWrites,
+        }
+    }
+
+    fn record_completion(&mut self, kind: LaneKind, operation: &Operation) {
+        if matches!(kind, LaneKind::SmallWrites | LaneKind::Commits) && self.has_waiting_small_writes() {
+            self.last_completion = self.last_completion.next();
+            let end_block = get_covering_blocks(operation).end;
+            self.commit_logs.record_write(end_block, self.last_completion, kind == LaneKind::Commits);
+        }
+    }
+
     pub fn select_peer(&self) -> Option<usize> {
         let path = self.paths.iter().min_by_key(|path| std::cmp::Reverse(path.access))?;
         (path.access != PathAccess::Inaccessible).then_some(path.peer_index)
@@ -122,8 +182,7 @@ impl HostMachine {
         if !(1..=max_length_bytes).contains(&length_bytes) {
             return Err(Error::InvalidLength { length_bytes, max_length_bytes });
         }
-        let is_large = operation.get_transfer_bytes() > MAX_DATA_PDU_BYTES;
-        let lane = LaneKey { volume, is_large, is_read: matches!(operation, Operation::Read { .. }) };
+        let lane = LaneKey { volume, kind: self.volumes[volume.0].choose_lane(&operation) };
         let submitted_at = self.shared.now;
         let request_index =
             self.requests.insert(Request { tag, lane, operation, submitted_at, dispatch: None });
@@ -159,7 +218,7 @@ impl HostMachine {
         let slot_count = if in_flight_count < BUSY_LANE_COMMAND_COUNT { depth } else { depth - depth / 4 };
         association.get_io_command_count() < slot_count
             && lane.max_in_flight_count.is_none_or(|max_count| in_flight_count < max_count)
-            && (!key.is_large
+            && (!key.is_large()
                 || in_flight_count == 0
                 || peer.large_bytes_in_flight < MAX_LARGE_BYTES_IN_FLIGHT
                 || self.is_exempt(lane))
@@ -174,7 +233,7 @@ impl HostMachine {
         let request = &mut self.requests[request_index];
         request.dispatch = Some(Dispatch { peer_index, sent_at: self.shared.now, deadline, lane_depth });
         let peer = &mut self.peers[peer_index];
-        if key.is_large {
+        if key.is_large() {
             peer.large_bytes_in_flight += request.operation.get_transfer_bytes();
         }
         let association = peer.association.as_mut().expect("has_room found the association");
@@ -224,8 +283,8 @@ impl HostMachine {
 
     pub(super) fn dispatch_changed_volumes(&mut self) {
         while let Some(volume) = self.changed_volumes.pop() {
-            for (is_large, is_read) in [(false, false), (false, true), (true, false), (true, true)] {
-                self.dispatch_lane(LaneKey { volume, is_large, is_read });
+            for kind in LANE_KINDS {
+                self.dispatch_lane(LaneKey { volume, kind });
             }
             // A lane may also have become admissible because its commands left another path.
             if let Some(peer_index) = self.volumes[volume.0].select_peer() {
@@ -238,7 +297,7 @@ impl HostMachine {
         let request = &mut self.requests[request_index];
         let key = request.lane;
         if let Some(dispatch) = request.dispatch.take() {
-            if key.is_large {
+            if key.is_large() {
                 self.peers[dispatch.peer_index].large_bytes_in_flight -=
                     request.operation.get_transfer_bytes();
             }
@@ -265,6 +324,7 @@ impl HostMachine {
             }
         }
         self.clear_dispatch(request_index);
+        self.volumes[lane.volume.0].record_completion(lane.kind, &self.requests[request_index].operation);
         let lane = self.get_lane(lane);
         if lane.waiting.is_empty() && lane.in_flight_count == 0 {
             lane.max_in_flight_count = None;
@@ -347,7 +407,13 @@ impl HostMachine {
         let subsystem_nqn =
             self.peers[peer_index].association.as_ref().and_then(|path| path.subsystem_nqn.clone());
         let key = *self.volume_keys.entry((subsystem_nqn, info.nsid, info.uuid)).or_insert_with(|| {
-            self.volumes.push(VolumeState { info, paths: SmallVec::new(), lanes: Default::default() });
+            self.volumes.push(VolumeState {
+                info,
+                paths: SmallVec::new(),
+                lanes: Default::default(),
+                commit_logs: CommitLogDetector::default(),
+                last_completion: SequenceNumber::default(),
+            });
             VolumeKey(self.volumes.len() - 1)
         });
         if self.peers[peer_index].volumes.get(&info.nsid) != Some(&key) {

@@ -172,6 +172,24 @@ fn read_is_sent_although_slow_writes_of_its_volume_wait_for_the_queue() {
 }
 
 #[test]
+fn write_that_continues_a_completed_one_overtakes_the_waiting_writes() {
+    let (mut network, data) = (Network::start(), create_blocks(1, 4096));
+    network.cluster.hold_requests(1);
+    network.submit_write(1, 0, data.clone());
+    (0..400).for_each(|_| _ = network.submit_write(1, 10 * 4096, data.clone()));
+    network.exchange_messages();
+    network.cluster.release_requests(1);
+    network.cluster.hold_requests(1);
+    network.exchange_messages();
+    let write_count = network.cluster.get_held_request_count(1);
+    for (offset_bytes, expected_count) in [(5 * 4096, write_count), (4096, write_count + 1)] {
+        network.submit_write(1, offset_bytes, data.clone());
+        network.exchange_messages();
+        assert_eq!(network.cluster.get_held_request_count(1), expected_count);
+    }
+}
+
+#[test]
 fn requests_beyond_the_limit_are_refused_at_once() {
     let mut network = Network::start();
     network.cluster.hold_requests(1);

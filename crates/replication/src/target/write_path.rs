@@ -1,7 +1,7 @@
 //! Host writes, from their queue through the log to their acknowledgement.
 //!
 //! Writes are numbered in arrival order, so a write that was answered `Inaccessible` while in the log
-//! still precedes its retry.
+//! still precedes its retry. Only a write of a commit log overtakes queued ones, and none that it overlaps.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::{Bytes, BytesMut};
 use voldrain_storage::Operation;
 use voldrain_types::quorum::find_common_position;
-use voldrain_types::{HostError, HostId, SequenceNumber, Timestamp};
+use voldrain_types::{CommitLogDetector, HostError, HostId, SequenceNumber, Timestamp};
 
 use super::host_io::{BLOCK_BYTES, RequestTimes, get_covering_blocks};
 use super::member::MemberState;
@@ -27,6 +27,8 @@ struct QueuedWrite {
     host: HostId,
     host_tag: u64,
     is_last_part: bool,
+    /// It belongs to a commit log of a busy volume, and is a light request.
+    is_commit: bool,
     bytes: Range<u64>,
     /// `None` zeroes whole blocks.
     data: Option<Bytes>,
@@ -42,6 +44,9 @@ pub(super) struct WritePath {
     unfinished_write_bytes: usize,
     /// The host tag and the times of each write in the log.
     logged_writes: VecDeque<(SequenceNumber, u64, RequestTimes)>,
+    commit_logs: CommitLogDetector,
+    /// The last part that was logged is a commit. The next commit then does not overtake the first queued write.
+    is_last_commit: bool,
 }
 
 impl WritePath {
@@ -111,6 +116,30 @@ impl WritePath {
         Some(QueuedWrite { is_last_part: false, bytes, data: Some(data), ..*write })
     }
 
+    /// Moves the newest write, of `bytes`, ahead of the queued ones if it belongs to a commit log.
+    pub fn prioritize_commit(&mut self, bytes: &Range<u64>, acknowledged: SequenceNumber) {
+        if self.is_merging
+            || !(bytes.start | bytes.end).is_multiple_of(BLOCK_BYTES)
+            || !self.commit_logs.take_predecessor(&get_covering_blocks(bytes), acknowledged)
+        {
+            return;
+        }
+        let write = self.queued_writes.pop_back().expect("the write was just queued");
+        let writes = &mut self.queued_writes;
+        let overlap_end =
+            writes.iter().rposition(|other| other.bytes.start < bytes.end && bytes.start < other.bytes.end);
+        let commit_count = writes.iter().take_while(|other| other.is_commit).count();
+        let last_preceding =
+            overlap_end.max(commit_count.checked_sub(1)).or(self.is_last_commit.then_some(0));
+        // The parts of a write stay together.
+        let index = last_preceding.map_or(0, |start| {
+            (start..writes.len())
+                .find(|index| writes[*index].is_last_part)
+                .map_or(writes.len(), |index| index + 1)
+        });
+        writes.insert(index, QueuedWrite { is_commit: true, ..write });
+    }
+
     /// Queues a write of `data`, or of zeros. Its whole blocks are a part of their own, which needs no read.
     pub fn push_write(
         &mut self,
@@ -135,6 +164,7 @@ impl WritePath {
                 host,
                 host_tag,
                 is_last_part,
+                is_commit: false,
                 bytes: part,
                 data,
                 times,
@@ -247,8 +277,9 @@ impl Target {
                 }
                 break;
             }
-            let is_starved = self.is_starved(env);
-            let class = if is_starved { Class::Starved } else { class };
+            let (is_busy, is_commit) = (class == Class::Heavy, write.is_commit);
+            let class = if is_commit { Class::Light } else { class };
+            let class = if self.is_starved(env) { Class::Starved } else { class };
             if self.members.iter().any(|member| member.link.is_some())
                 && !self.flows[Direction::Write as usize].pass_egress(&mut env.context.credits)
             {
@@ -267,6 +298,9 @@ impl Target {
                     }
                     return TurnOutcome::Blocked;
                 }
+                if is_commit && is_busy {
+                    window.mark_contended(now);
+                }
                 max_bytes = max_bytes.min(window.get_part_bytes(class));
             }
             let Some(write) = self.queues.writes.take_write_part(max_bytes) else { break };
@@ -283,13 +317,18 @@ impl Target {
                     flow.usage.add_request(now, length_bytes);
                 }
             }
+            let end_block = blocks.end;
             let operation = match write.data {
                 Some(data) => Operation::Write { first_block: blocks.start, data },
                 None => self.build_discard(env, blocks),
             };
             let sequence = self.append(env, operation, class);
+            self.queues.writes.is_last_commit = is_commit;
             if write.is_last_part {
                 self.queues.writes.logged_writes.push_back((sequence, write.host_tag, write.times));
+                if is_busy {
+                    self.queues.writes.commit_logs.record_write(end_block, sequence, is_commit);
+                }
             }
         }
         TurnOutcome::Finished
@@ -432,5 +471,35 @@ impl Target {
                 u64::from(copy_count < 2 && self.record.replica_count > 1);
             env.context.respond_to_host(tag, Ok(Bytes::new()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Queues writes of `queued_blocks`, with tags from 1, and then one of block 100 with tag 0, which continues an
+    /// acknowledged write. Returns the tag of each queued part.
+    fn queue_commit(queued_blocks: &[Range<f64>], is_last_commit: bool) -> Vec<u64> {
+        let mut path = WritePath { is_last_commit, ..WritePath::default() };
+        path.commit_logs.record_write(100, SequenceNumber(1), true);
+        let times = RequestTimes { received_at: Timestamp::ZERO, queued_at: Timestamp::ZERO };
+        for (blocks, tag) in queued_blocks.iter().zip(1..).chain([(&(100.0..101.0), 0)]) {
+            let [start, end] = [blocks.start, blocks.end].map(|block| (block * BLOCK_BYTES as f64) as u64);
+            path.push_write(HostId(1), tag, start..end, Some(vec![0; (end - start) as usize].into()), times);
+        }
+        path.prioritize_commit(&(100 * BLOCK_BYTES..101 * BLOCK_BYTES), SequenceNumber(1));
+        path.queued_writes.iter().map(|write| write.host_tag).collect()
+    }
+
+    #[test]
+    fn commit_overtakes_only_the_writes_that_it_does_not_overlap() {
+        assert_eq!(queue_commit(&[0.0..1.0, 101.0..102.0], false), [0, 1, 2]);
+        assert_eq!(queue_commit(&[0.0..1.0, 100.5..102.5, 5.0..6.0], false), [1, 2, 2, 2, 0, 3]);
+    }
+
+    #[test]
+    fn consecutive_commits_let_another_write_pass() {
+        assert_eq!(queue_commit(&[0.5..2.0, 5.0..6.0], true), [1, 1, 0, 2]);
     }
 }
