@@ -64,3 +64,9 @@ In the simulator, outbound queues of 60 ms dropped 66 to 69% of the bytes withou
 - **That the longest pauses behind a long queue are large writes.** Most were small writes that the cluster served in 0.2 s. The load generator had not submitted them, because slow reads held all 64 entries of the volume's queue. A run of 20 reads at the fair share of 3 a second is 7 s. Delaying the volume's writes would hide that from the meter, and was not done.
 - **One overloaded receiver is not cured.** What hosts send is a third of its load, and no window limits it. Nor does one limit the entries that probe a degraded node.
 - **A first burst can pass for a power loss.** At 12 Mbit/s, the two copies of one write of 256 KiB hold a heartbeat for 350 ms. That caused one node's failovers in 5 of 17 runs of one workload, and in none of 42 when the limit began 2 s earlier, with or without the windows. No feedback is that early, and a longer timeout would miss the goal for a power loss.
+
+## Slow disks and slow CPUs
+
+With 1 million IOPS offered to 30 nodes on 32 cores and tmpfs, ad0eba0d made 316 failovers for a late disk. At 400,000 it made none in two runs. A backlog of 1 s overrode the fleet's shortage of CPU, and any overloaded volume has one.
+Each shard now reports how late its timers fire and the age of its oldest disk request, and a disk counts only if that age is four times the lateness. The same comparison finds a slow disk in an overloaded fleet. Subtracting the lateness on the node was rejected: beside noisy
+nodes that then report nothing, a quiet one on the same slow storage would stand out.

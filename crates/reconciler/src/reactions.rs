@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use voldrain_types::health::LATE_DISK_LATENCY;
 use voldrain_types::{FailureReason, MemberHealth, NodeId, TargetPhase, Timestamp};
 
 use crate::failed_links::get_grace_extension;
@@ -25,6 +26,10 @@ const MIN_REACTION_COUNT: usize = 64;
 const REFILL_TIME: Duration = Duration::from_secs(60);
 /// The hold limit of a target on a quiet network.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// In an overloaded fleet, a disk is slow only if its requests reach this age, and it has a critical backlog or is late
+/// for `ALWAYS_LATE_PERCENT` of the time.
+const MIN_OVERLOAD_REQUEST_AGE: Duration = Duration::from_millis(100);
+const ALWAYS_LATE_PERCENT: u8 = 90;
 /// A volume that has found no room asks again after this time.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -58,13 +63,19 @@ pub fn update_fleet_limits(cluster: &mut ClusterState) {
     cluster.reaction_budget.reaction_cost = REFILL_TIME / reaction_count as u32;
 }
 
-/// Whether an overload of the whole fleet can cause `evidence`. The nodes that would take the work are then no faster.
-pub fn is_explained_by_fleet(cluster: &ClusterState, evidence: Evidence) -> bool {
-    // A thread that waits for a CPU also sees its disk's completions late, but loses no packet. Under congestion the
-    // round trips that would tell it from a slow disk are all late.
-    let is_overloaded = cluster.network.is_fleet_congested(cluster.now)
-        || (!evidence.is_loss() && cluster.network.is_fleet_short_of_cpu(cluster.now));
-    is_overloaded && !evidence.is_critical()
+/// Whether the wait of node `id` for a CPU, or an overload of the whole fleet, can cause `evidence`. In an overload the
+/// nodes that would take the work are no faster.
+pub fn is_explained_by_load(cluster: &ClusterState, id: NodeId, evidence: Evidence) -> bool {
+    let (now, network) = (cluster.now, &cluster.network);
+    // A thread that waits for a CPU also sees its disk's completions late, but loses no packet.
+    let (request_age, explained_age) = network.get_disk_delays(now, id);
+    if evidence.get_slow_disk().is_some() && explained_age > request_age.max(2 * LATE_DISK_LATENCY) {
+        return true;
+    }
+    let is_overloaded =
+        network.is_fleet_congested(now) || (!evidence.is_loss() && network.is_fleet_short_of_cpu(now));
+    let is_always_late = matches!(evidence, Evidence::SlowDisk { percent: ALWAYS_LATE_PERCENT.., .. });
+    is_overloaded && !((is_always_late || evidence.is_critical()) && request_age >= MIN_OVERLOAD_REQUEST_AGE)
 }
 
 /// Whether the volume's target answers requests, however slowly.

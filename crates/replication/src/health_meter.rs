@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use voldrain_storage::DiskActivity;
 use voldrain_types::health::{BACKLOG_AGE, HealthSample, LATE_ROUND_TRIP_TIME, LinkSample};
-use voldrain_types::{DiskKey, HostOperation, NodeId, Timestamp, WaitCause, WaitSource};
+use voldrain_types::{DiskKey, HostOperation, NodeId, PeakDelay, Timestamp, WaitCause, WaitSource};
 
 /// Under half of the controller's round, so that every round has a recent sample of a working shard.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
@@ -17,6 +17,8 @@ const LATE_MEDIAN_FACTOR: u32 = 6;
 /// Keeps the limit below the pauses of a CPU quota, whose period is 100 ms.
 const MAX_MEDIAN_ROUND_TRIP: Duration = Duration::from_millis(10);
 const MEDIAN_STEP: Duration = Duration::from_micros(20);
+/// A longer pause of the process would hide a slow disk for seconds after it.
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct HealthMeter {
@@ -27,6 +29,7 @@ pub(crate) struct HealthMeter {
     next_round_trip_at: Timestamp,
     /// Over all peers. Each round trip moves it one `MEDIAN_STEP` toward itself.
     median_round_trip: Duration,
+    scheduling_delay: PeakDelay<1>,
 }
 
 impl HealthMeter {
@@ -36,6 +39,11 @@ impl HealthMeter {
             HostOperation::Write { data, .. } => data.len() as u64,
             HostOperation::Zero { .. } => 0,
         };
+    }
+
+    /// Records that a timer fired `duration` late.
+    pub fn record_scheduling_delay(&mut self, now: Timestamp, duration: Duration) {
+        self.scheduling_delay.record_delay(now, duration.min(MAX_SCHEDULING_DELAY));
     }
 
     pub fn record_wait(&mut self, source: WaitSource, age: Duration) {
@@ -103,7 +111,11 @@ impl HealthMeter {
             request_count += count;
             active_disk_count += u64::from(count > 0);
         }
+        let request_age =
+            self.activities_at_start.get(&slowest_disk).and_then(|activity| activity.oldest_request_age);
         HealthSample {
+            scheduling_delay_us: self.scheduling_delay.get_delay(now).as_micros() as u32,
+            disk_request_age_us: request_age.unwrap_or_default().as_micros().try_into().unwrap_or(u32::MAX),
             duration_us: (now - replace(&mut self.sample_start, now)).as_micros() as u64,
             work_bytes,
             late_disk_time_us: late_time.as_micros() as u64,

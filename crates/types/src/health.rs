@@ -49,6 +49,10 @@ pub struct HealthSample {
     pub common_round_trip_us: u32,
     /// A volume has waited for the node's egress window.
     pub is_egress_limited: bool,
+    /// The recent peak of the time by which the shard's timers were late.
+    pub scheduling_delay_us: u32,
+    /// The age of the oldest request on `slowest_disk` at the end of the sample.
+    pub disk_request_age_us: u32,
 }
 
 impl HealthSample {

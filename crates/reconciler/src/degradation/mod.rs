@@ -23,7 +23,7 @@ use self::late_disks::LateDiskDetector;
 use self::links::{degrade_link, expire_link_verdicts};
 use self::noise::ROUND_DURATION;
 use self::symptoms::SymptomDetector;
-use crate::reactions::is_explained_by_fleet;
+use crate::reactions::is_explained_by_load;
 use crate::state::{
     ClusterState, Degradation, Evidence, LinkEvidence, Liveness, Node, Stage, Symptom, Volume, describe_disk,
 };
@@ -157,7 +157,7 @@ impl DegradationMonitor {
     }
 
     fn apply_evidence(&mut self, cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
-        if is_explained_by_fleet(cluster, evidence) {
+        if is_explained_by_load(cluster, id, evidence) {
             return;
         }
         let node = &cluster.nodes[&id];

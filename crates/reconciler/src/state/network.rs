@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use voldrain_types::control::NodeStatistics;
-use voldrain_types::{NodeId, RecentDelay, Timestamp, find_common_value};
+use voldrain_types::{NodeId, PeakDelay, RecentDelay, Timestamp, find_common_value};
 
 /// A timeout is at least this multiple of the delay.
 const TIMEOUT_FACTOR: u32 = 8;
@@ -16,12 +16,16 @@ const MAX_DELAY: Duration = Duration::from_secs(1);
 const CONGESTION_DURATION: Duration = Duration::from_secs(3);
 /// A node whose CPUs are this busy counts as short of CPU for `CONGESTION_DURATION`.
 const SATURATED_CPU_PERCENT: u32 = 90;
+/// A disk request needs a CPU several times, so a scheduling delay explains this multiple of itself.
+const SCHEDULING_DELAY_FACTOR: u32 = 4;
 
 #[derive(Default)]
 struct NodeConditions {
     /// Between the node and many of its peers.
     round_trip: RecentDelay,
     heartbeat_lateness: RecentDelay,
+    scheduling_delay: PeakDelay<1>,
+    disk_request_age: PeakDelay<1>,
     congested_until: Timestamp,
     short_of_cpu_until: Timestamp,
 }
@@ -44,6 +48,8 @@ impl NetworkConditions {
         }
         for sample in &statistics.health_samples {
             node.round_trip.record_delay(now, Duration::from_micros(sample.common_round_trip_us.into()));
+            node.scheduling_delay.record_delay(now, Duration::from_micros(sample.scheduling_delay_us.into()));
+            node.disk_request_age.record_delay(now, Duration::from_micros(sample.disk_request_age_us.into()));
             if sample.is_egress_limited {
                 node.congested_until = now + CONGESTION_DURATION;
             }
@@ -81,6 +87,16 @@ impl NetworkConditions {
 
     pub fn is_node_congested(&self, now: Timestamp, id: NodeId) -> bool {
         self.nodes.get(&id).is_some_and(|node| now < node.congested_until)
+    }
+
+    /// Returns the recent peak age of the disk requests of `id`, and the age that its wait for a CPU explains.
+    pub fn get_disk_delays(&self, now: Timestamp, id: NodeId) -> (Duration, Duration) {
+        self.nodes.get(&id).map_or_else(Default::default, |node| {
+            (
+                node.disk_request_age.get_delay(now),
+                node.scheduling_delay.get_delay(now) * SCHEDULING_DELAY_FACTOR,
+            )
+        })
     }
 
     pub fn is_fleet_short_of_cpu(&self, now: Timestamp) -> bool {

@@ -59,6 +59,7 @@ pub struct ModelNode {
     /// Sent with its heartbeats.
     /// If set, each heartbeat reports one disk request that took this long.
     pub disk_latency: Option<Duration>,
+    pub scheduling_delay: Duration,
     pub disk_health: DiskHealth,
     /// It cannot save its records, and so sends no report.
     pub is_inventory_stalled: bool,
@@ -551,6 +552,8 @@ impl Model {
                 duration_us: NODE_HEARTBEAT_INTERVAL.as_micros() as u64,
                 work_bytes: 4096,
                 disk_request_count: 1,
+                disk_request_age_us: latency.as_micros() as u32,
+                scheduling_delay_us: self.nodes[index].scheduling_delay.as_micros() as u32,
                 late_disk_time_us: latency.saturating_sub(LATE_DISK_LATENCY).as_micros() as u64,
                 ..Default::default()
             });

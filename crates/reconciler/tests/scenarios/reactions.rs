@@ -170,6 +170,29 @@ fn late_disk_gets_no_verdict_while_the_fleet_is_congested() {
 }
 
 #[test]
+fn late_disk_gets_a_verdict_only_if_the_scheduling_delay_does_not_explain_it() {
+    for (busy_cpu_percent, delay_ms, latency_ms, expected_verdict_count) in
+        [(50, 5, 60, 1), (50, 30, 60, 0), (98, 30, 300, 1), (98, 100, 300, 0)]
+    {
+        let mut model = create_fleet(12, 120);
+        for node in &mut model.nodes {
+            (node.busy_cpu_percent, node.disk_latency) = (busy_cpu_percent, Some(Duration::from_millis(1)));
+        }
+        model.run_for(Duration::from_secs(10));
+        model.change_node(0, |node| {
+            node.scheduling_delay = Duration::from_millis(delay_ms);
+            node.disk_latency = Some(Duration::from_millis(latency_ms));
+        });
+        model.run_for(Duration::from_secs(4));
+        assert_eq!(
+            count_events(&model, "node-degraded"),
+            expected_verdict_count,
+            "{delay_ms} ms, {latency_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn target_that_is_cut_off_without_requests_does_not_wait_for_an_empty_budget() {
     let mut model = create_fleet(30, 600);
     (0..10).for_each(|index| model.change_node(index, |node| node.has_slow_replicas = true));

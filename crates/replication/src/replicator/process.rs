@@ -43,6 +43,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.process_local_messages();
         if let Some(due_at) = self.next_tick.take_if(|due_at| *due_at <= now) {
             self.context.credits.egress.record_pause(now, now - due_at);
+            self.context.health_meter.record_scheduling_delay(now, now - due_at);
             if now - due_at > TICK_INTERVAL {
                 self.context.waits.add_pause(self.context.node, due_at..now);
                 self.context

@@ -210,6 +210,19 @@ fn short_queues_of_all_nodes_drop_little_and_cause_no_reaction() {
     }
 }
 
+#[test]
+fn very_slow_disk_is_excluded_during_congestion() {
+    check_loaded_fleet(|world| {
+        limit_nodes(world, 0..NODE_COUNT, Some(BYTES_PER_SECOND));
+        offer_load(world, 4)?;
+        world.set_disk_delay(0, MILLISECOND * 150..MILLISECOND * 200);
+        offer_load(world, 5)?;
+        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        world.set_disk_delay(0, Duration::ZERO..MILLISECOND);
+        Ok(())
+    });
+}
+
 /// This and the following tests show the network's entries in docs/known-issues.md.
 #[test]
 #[should_panic(expected = "one receiver dropped")]
