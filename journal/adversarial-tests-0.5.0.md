@@ -15,3 +15,14 @@ The runs used builds of the `dev` profile, on four cores of an overloaded machin
 | Placeholders behind holes in the log | `log-holes`: 215 corrupt frame headers in 35 crashes just after moves | No violation. It covers the repair by peers, and not a salvage from that log alone |
 | Reads of snapshots | The audit with `--snapshots` | **A fault of the earlier repair:** after corrupt metadata on one node during a rollout, 167 blocks of a snapshot stayed corrupt. A second run of that seed passed |
 | Clones and reverts | `clones-and-reverts`: 8 of each, with 14 faults in mid fill. By script: a second revert at once, a retirement and a store's rebuild in mid fill, and the restore of a backup from mid revert | No wrong block. A clone whose parent was deleted by force showed as healthy |
+| The fix of that repair: a bound on the lost stamps | Corrupt metadata, kills and power losses beside five rollouts, with snapshots read through clones | No violation. The first fault had appeared in only one of four runs, so this shows little |
+| Backups | A model of a volume under imports: 35 backups beside kills and freezes of the target, retirements, restores of the store, deletions of backups and six salvages | All 61 exports were exact. S3, encryption and schedules were not tried |
+| An export that skips unallocated ranges | 14 exports of a sparse 6 GiB volume after and during kills, freezes and moves | All were exact |
+| Tags on saved records | Ten restores and rebuilds after an upgrade from 0.4.0, with backups from before, during and after it, and a 0.4.0 leader in between. `store-restore` across the upgrade | No honest record was lost. Nodes were refused only where the key differed, and until a second one reported |
+| Held sends under a queue | The audit across the upgrade, with a limit of 6,000 to 18,000 packets a second that came and went | No stall in 17 faults. The client library's part was not exercised |
+| Revocation | Three controllers with TLS, a change of leader, and a restore | **Standbys accepted a revoked certificate** for their metrics and page. After a restore of an older backup, the leader accepts it until a node has reported |
+| The history of events | 56,266 events under five kills and freezes of the leader, and a restore | No gap or duplicate |
+| Demotion by default, with flow control | The audit across the upgrade from 0.4.0 on ext4, with 22 faults and 20,563 early writes, and 22 procedures | No lost write or stale read. `store-restore` met the documented wait for one of two replicas, so it now turns demotion off for that step. `drain-under-overload` exceeded 5 s in 1 of 9 runs, and in 1 of 7 without demotion, both beside other load on the same cores |
+| The same | 12 retirements beside a node that stalls for 65 to 98% of the time | Each took under 1 s |
+| Delayed promotions of a returning node | The audit across the upgrade, with 10 crashes just after a catch-up began | No violation in 42 delays. The volumes were too small to reach the limit of 30 s |
+| Slow disks and waits for a CPU | Slow and hung disks, loss, overload and throttling across the upgrade | Nodes of both releases got their verdicts |
