@@ -76,3 +76,19 @@ fn crash_beside_a_lagging_replica_loses_no_write() {
         &["lagging_replicas"],
     );
 }
+
+#[test]
+#[ignore = "needs root or sudo, nftables, and the voldrain executable built beside the check"]
+fn deltas_and_fills_survive_faults_with_the_default_settings() {
+    assert_run_passes(
+        &[
+            "--seed=3",
+            "--duration=0s",
+            "--faults=kill-controller",
+            "--procedures=loss-beside-delta,clones-and-reverts",
+            "--only-procedures",
+            "--move-bandwidth=64MiB",
+        ],
+        &["losses_beside_delta", "reverts", "snapshots.checked_blocks"],
+    );
+}
