@@ -26,3 +26,8 @@ The runs used builds of the `dev` profile, on four cores of an overloaded machin
 | The same | 12 retirements beside a node that stalls for 65 to 98% of the time | Each took under 1 s |
 | Delayed promotions of a returning node | The audit across the upgrade, with 10 crashes just after a catch-up began | No violation in 42 delays. The volumes were too small to reach the limit of 30 s |
 | Slow disks and waits for a CPU | Slow and hung disks, loss, overload and throttling across the upgrade | Nodes of both releases got their verdicts |
+
+## The reproductions of earlier bugs
+
+139 scripts ran against a build with demotion on by default, from before the landing of backups, and 130 passed. One shows the known clones on different nodes. The other eight did not reach their scenario:
+four need daemons of 0.2.0, two wait for a growth beside an absent node or a hung disk, which is a known issue, one needs the CSI driver's executable, and one refused the noisy machine. The ten Kubernetes scripts were not run.
