@@ -224,6 +224,21 @@ impl Allocator {
         Some(address..address + length)
     }
 
+    pub fn is_free(&self, address: Address) -> bool {
+        let Ok(extent) = u32::try_from(address / EXTENT_BLOCKS) else { return false };
+        let block = FreeBlocks::from_indexes(address % EXTENT_BLOCKS..address % EXTENT_BLOCKS + 1);
+        self.backed.contains(&extent) && self.get_free_blocks(extent).combine(block, |a, b| a & b) == block
+    }
+
+    /// Returns false unless `address` was free.
+    pub fn allocate_block(&mut self, address: Address) -> bool {
+        let is_allocated = self.is_free(address) && self.mark_used(address..address + 1);
+        if is_allocated {
+            self.mark_reachable(address..address + 1);
+        }
+        is_allocated
+    }
+
     /// Forgets all marks, and sets whether new ones are kept.
     pub fn set_marking(&mut self, is_marking: bool) {
         self.marked = is_marking.then(BTreeMap::new);

@@ -27,6 +27,7 @@ use crate::leak_collector::LeakCollector;
 use crate::log::LogPosition;
 use crate::map::{MapId, Owner};
 use crate::record::{DataSource, compute_checksums, encode_entry, get_entry_data};
+use crate::relocation::{RegionSet, Relocator};
 use crate::replica::FrozenReplica;
 use crate::writeback::Writeback;
 
@@ -60,6 +61,7 @@ enum Phase {
     Sealing,
     WritingCatalog {
         freed: Vec<Range<Address>>,
+        freed_regions: RegionSet,
         reset_containers: Vec<u32>,
     },
 }
@@ -87,6 +89,7 @@ impl Checkpoint {
 pub struct Checkpointer {
     pub catalog: Catalog,
     pub leak_collector: LeakCollector,
+    pub relocator: Relocator,
     running: Option<Checkpoint>,
     is_requested: bool,
     /// The writes of a partial catalog frame that are in flight.
@@ -109,6 +112,7 @@ impl Checkpointer {
         Self {
             catalog,
             leak_collector: LeakCollector::default(),
+            relocator: Relocator::default(),
             running: None,
             is_requested: false,
             partial_write_count: 0,
@@ -137,6 +141,13 @@ impl Checkpointer {
             Phase::WritingBack(writeback) => writeback.get_progress(),
             _ => 1.0,
         })
+    }
+
+    /// The relocator needs the addresses that the last checkpoint has freed, and its writes must not delay the end of one.
+    pub fn advance_relocator(&mut self, context: &mut Context) {
+        if self.released.is_empty() && self.get_progress().is_none_or(|progress| progress < 1.0) {
+            self.relocator.advance(context);
+        }
     }
 
     /// Freezes the generation that ends before `log_position`.
@@ -232,7 +243,8 @@ impl Checkpointer {
             self.write_partial_frame(context, context.config.catalog_frame_bytes);
         }
         while checkpoint.request_count == 0 {
-            if let Phase::WritingCatalog { freed, reset_containers } = checkpoint.phase {
+            if let Phase::WritingCatalog { freed, freed_regions, reset_containers } = checkpoint.phase {
+                self.relocator.regions.insert_all(freed_regions);
                 self.released.extend(freed);
                 reset_containers
                     .into_iter()
@@ -422,7 +434,11 @@ impl Checkpointer {
         }
         self.catalog
             .reserve_space(&mut devices.io, devices.allocator.get_backed_extent_count() * EXTENT_BYTES);
-        Some(Phase::WritingCatalog { freed, reset_containers })
+        Some(Phase::WritingCatalog {
+            freed,
+            freed_regions: std::mem::take(&mut tree.freed_regions),
+            reset_containers,
+        })
     }
 
     /// Forgets the released blocks of containers that have become damaged.

@@ -41,6 +41,7 @@ pub enum Waiter {
     Query(u64),
     WritebackStep(u64),
     Reclaim,
+    Relocation,
     LeakCollector,
     Admission(ReplicaId),
 }

@@ -43,6 +43,7 @@ mod read_retry;
 mod recent_snapshots;
 mod reclaim;
 mod record;
+mod relocation;
 mod replay;
 mod replica;
 mod snapshot_changes;

@@ -217,6 +217,8 @@ pub struct BlockMap {
     pub snapshot_maps: BTreeMap<SequenceNumber, SnapshotMap>,
     /// Those of them that may have frozen changes, so that a checkpoint need not visit the others.
     pub changed_snapshot_maps: BTreeMap<SequenceNumber, MapId>,
+    /// For the garbage of a deleted snapshot: the live map whose blocks can then return to its addresses.
+    pub former_live_map: Option<MapId>,
     block_count: u64,
     change_count: u64,
 }

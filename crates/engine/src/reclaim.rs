@@ -70,6 +70,14 @@ impl Reclaimer {
             };
             match list_addresses(group, devices, &self.pins) {
                 Ok(runs) => {
+                    if let Some(live_map) = tree.maps[&id].former_live_map {
+                        let has_leaf = |region: &u64| {
+                            matches!(group.find_region(*region, devices, &self.pins), Ok(Region::Leaf(_)))
+                        };
+                        let mask =
+                            (0..GROUP_REGIONS).filter(has_leaf).fold(0, |mask, region| mask | 1 << region);
+                        tree.freed_regions.insert_regions(live_map, index, mask);
+                    }
                     tree.zero_groups(id, index..index + 1, SequenceNumber(0));
                     runs.into_iter().for_each(|run| tree.free_later(run));
                     self.pins = Pins::default();

@@ -38,6 +38,8 @@ impl std::ops::Add for SpaceUsage {
 pub struct StoreStatistics {
     pub io: IoCounts,
     pub log_sync_count: u64,
+    /// The blocks that have returned to their runs after the deletion of a snapshot.
+    pub relocated_block_count: u64,
     pub checkpoint_count: u64,
     /// Reads that finished within `start_read`.
     pub cached_read_count: u64,

@@ -182,6 +182,7 @@ impl Store {
         if !is_stopping {
             self.reclaimer.advance(context);
             self.checkpointer.leak_collector.advance(context);
+            self.checkpointer.advance_relocator(context);
             self.queries.start_next_scan(context, &self.admission);
         }
         pressure.space.block_count += self.checkpointer.required_block_count;
@@ -223,7 +224,8 @@ impl Store {
     }
 
     fn handle_result(&mut self, purpose: Purpose, result: io::Result<Output>) {
-        let is_read = matches!(purpose, Purpose::Page { .. } | Purpose::Data { .. });
+        let is_read =
+            matches!(purpose, Purpose::Page { .. } | Purpose::Data { .. } | Purpose::Relocation { .. });
         if !is_read && self.get_failure().is_some() {
             return self.context.devices.io.cancel_queued_changes();
         }
@@ -263,6 +265,10 @@ impl Store {
             Purpose::Data { query, addresses } => {
                 devices.active_reads.remove_read(&addresses);
                 self.queries.handle_data(context, &self.admission, query, addresses, result)
+            }
+            Purpose::Relocation { address } => {
+                devices.active_reads.remove_read(&(address..address + 1));
+                self.checkpointer.relocator.handle_data(address, result)
             }
             Purpose::Page { pointer, lane, attempt_count } => {
                 self.handle_page_read(pointer, lane, attempt_count, result)
@@ -339,6 +345,7 @@ impl Store {
                     self.checkpointer.handle_page(id, &loaded, deferred_blocks.clone())
                 }
                 Waiter::Reclaim => self.reclaimer.handle_page(&loaded),
+                Waiter::Relocation => self.checkpointer.relocator.handle_page(&loaded),
                 Waiter::LeakCollector => self.checkpointer.leak_collector.handle_page(&loaded),
                 Waiter::Admission(replica) => self.admission.handle_page(replica, &loaded),
             }
@@ -656,6 +663,7 @@ impl Store {
         StoreStatistics {
             io: devices.io.counts,
             log_sync_count: log.sync_count,
+            relocated_block_count: self.checkpointer.relocator.moved_block_count,
             checkpoint_count: self.checkpointer.checkpoint_count,
             cached_read_count: self.queries.cached_read_count,
             disk_read_count: self.queries.disk_read_count,

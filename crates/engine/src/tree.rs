@@ -12,6 +12,7 @@ use crate::allocator::Allocator;
 use crate::format::messages::{CatalogChange, CatalogEntry, Empty, append_message};
 use crate::format::{Address, push_range};
 use crate::map::{BlockMap, Group, MapId, Owner};
+use crate::relocation::RegionSet;
 
 /// The sweep writes this many bytes for each byte of changes, so a catalog file has at most 1.5 times the
 /// size of the state.
@@ -33,6 +34,8 @@ pub struct Tree {
     /// Addresses that the maps no longer refer to. The last checkpoint may, so they are free only after
     /// the next one.
     pub freed: Vec<Range<Address>>,
+    /// The regions of live maps for which `freed` has versions of deleted snapshots.
+    pub freed_regions: RegionSet,
     /// The descriptor of the next catalog frame.
     entries: Vec<u8>,
     /// The size of the entries since the last checkpoint, and of those among them that the sweep added.
@@ -61,6 +64,7 @@ impl Tree {
                 .collect(),
             maps,
             freed: Vec::new(),
+            freed_regions: RegionSet::default(),
             entries: Vec::new(),
             entry_bytes: 0,
             swept_bytes: 0,
@@ -123,6 +127,7 @@ impl Tree {
                 live.snapshot_maps.remove(&sequence);
                 live.changed_snapshot_maps.remove(&sequence);
                 self.get_map_mut(id).containers = self.maps[&live_map].containers.clone();
+                self.get_map_mut(id).former_live_map = Some(live_map);
                 self.set_owner(id, Owner::Garbage);
             }
         }

@@ -231,6 +231,16 @@ impl<'a> Driver<'a> {
         while self.store.poll_event().is_some() {}
     }
 
+    /// Also waits for the requests that the disk's budget holds back.
+    pub fn finish_background_work(&mut self) {
+        self.run_until_idle();
+        while !self.store.is_idle() {
+            std::thread::sleep(Duration::from_micros(100));
+            self.store.set_time(self.clock.elapsed());
+            self.run_until_idle();
+        }
+    }
+
     pub fn create_replica(&mut self) -> ReplicaId {
         self.next_replica += 1;
         self.store.create_replica(ReplicaId(self.next_replica), VolumeId(self.next_replica));

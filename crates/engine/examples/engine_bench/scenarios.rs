@@ -252,11 +252,18 @@ fn run_nightly_snapshots(driver: &mut Driver, barrier: &Barrier) -> Result<Measu
         let changed_blocks = blocks.choose_multiple(&mut driver.random, changed_count).copied().collect();
         write_ranges(driver, changed_blocks)?;
         driver.commit_operation(replica, Operation::DeleteSnapshot(snapshot));
-        driver.store.request_checkpoint();
-        driver.run_until_idle();
+        // One checkpoint each stores the deletion, frees the versions, and stores the blocks that have moved back.
+        for _ in 0..3 {
+            driver.store.request_checkpoint();
+            driver.finish_background_work();
+        }
     }
     let mut after = read_sequentially(driver, barrier, &ranges)?;
-    after.notes.push(format!("before: {before}"));
+    let moved_count = driver.store.get_statistics().relocated_block_count;
+    after.notes.push(format!(
+        "{moved_count} of {} blocks moved back; before: {before}",
+        NIGHT_COUNT * changed_count
+    ));
     driver.store.delete_replica(replica);
     Ok(after)
 }

@@ -8,6 +8,7 @@ mod lost_blocks;
 mod model;
 mod read_errors;
 mod real_files;
+mod relocation;
 mod scheduling;
 mod simulation;
 mod slow_disk;

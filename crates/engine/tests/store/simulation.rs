@@ -523,7 +523,7 @@ fn run_simulation(simulation: &mut Simulation) -> [u64; 2] {
 }
 
 /// Calls `run_seed` for each seed, and fails with the list of the seeds that panicked.
-fn run_seeds<T>(default_count: u64, run_seed: fn(u64) -> T) -> Vec<T> {
+pub fn run_seeds<T>(default_count: u64, run_seed: fn(u64) -> T) -> Vec<T> {
     let get_setting = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let first_seed: u64 = get_setting("VOLDRAIN_STORAGE_FIRST_SEED", 0);
     let mut failed_seeds = Vec::new();
