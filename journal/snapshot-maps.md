@@ -52,14 +52,24 @@ Each figure is the median of three runs, with the range.
 | 1 | 0.32 | 0.90 (0.73 to 1.44) | 1.5 (1.2 to 2.6) | 1.31 | 2.9 |
 | 64 | 0.35 | 27 (25 to 28) | 31 (29 to 32) | 1.31 | 3.1 |
 
-The read path does not depend on the count, as designed. **The goals for the p99 with 64 snapshots, 1.1 and 1.25 times, are missed.**
+The read path does not depend on the count, as designed. The p99 with 64 snapshots missed its goal of 1.25 times by far.
 
-That one store had 28,800 snapshot maps. A later run on a shared machine showed single iterations of the event loop of 44 to 57 ms, against 4 ms
-without snapshots, also in a second period of 10 s. Its first period, beside a compilation, had a read p99 of 0.8 s. A profile points at the start
-of a checkpoint: `plan_snapshot_work`, `discard_snapshot_maps` and `list_replica_maps` visit every map of each changed replica without yielding.
-The remedy is not built. Each live map should index those of its snapshot maps that have changes or work, and a checkpoint should encode
-a replica's list only if it has changed.
+### Checkpoints that skip unchanged snapshots
 
+That one store had 28,800 snapshot maps. The start of each checkpoint looked up every map of each changed replica several times without yielding, and its end
+cloned and encoded every list of snapshots. Now a live map indexes those of its snapshot maps that have changes, and a catalog entry omits a list that
+has not changed. The two revisions alternated three times on the disk of a VM with 32 AMD EPYC cores, with `--duration 12s`. Its CPUs waited 2 to 51 s for
+their host in each run of 90 s, and its disk was noisy.
+
+| 64 snapshots on each of 450 volumes | Before | After | After, without snapshots |
+|---|---|---|---|
+| Longest iteration of the event loop, ms | 44 (41 to 55) | 3.1 (2.7 to 6.3) | 3.2 (1.5 to 7.6) |
+| Read p99, ms | 38 (33 to 39) | 4.3 (1.2 to 5.0) | 3.9 (1.7 to 8.3) |
+| Write p99, ms | 44 (37 to 47) | 7.1 (1.8 to 7.8) | 6.7 (2.6 to 14) |
+| CPU a request, µs | 59 | 57 | 53 |
+
+The medians are 1.08 and 1.06 times those without snapshots, but the ranges are far too wide to prove the goal.
+@@TMPFS@@
 ## Fragmentation
 
 `nightly-snapshots` reads 1 GiB in sequence at depth 8, before and after 30 temporary snapshots. It ran on a shared machine, so the request
@@ -71,21 +81,29 @@ counts are exact and the rates are not. The rate before was 760 to 1,300 MiB/s.
 | 0.1% | 16 | 0.87, 1.02, 1.27 |
 | 1% | 85 | 0.60, 0.60, 0.89 |
 
-A first run at 1% on a heavily loaded machine gave 0.44. A disk that is limited by its requests would lose far more, so backups need a repair.
+A first run at 1% on a heavily loaded machine gave 0.44, and three on the idle VM above gave 0.25, 0.39 and 0.42. So the goal of one half was missed.
 
-### The repair, which is not built
+**Reading across gaps** of up to four blocks, as scans did already, cut the requests from 85 to 32 for each MiB. Alone, it gave 0.34, 0.44 and 0.55. The 32 flatters
+it, because the benchmark writes each night's blocks in one checkpoint, which makes them adjacent.
+
+### The repair
 
 | Option | Cost for each night with 1% of change |
 |---|---|
 | Rewrite each fragmented MiB | 92% of the MiBs have a changed block, so nearly the whole volume |
-| Rewrite a MiB when a large read takes over 16 requests | Nothing for data that nobody reads in sequence, but that first read is slow, and a backup reads it once |
+| Rewrite a MiB when a large read takes over 16 requests | Nothing for data that nobody reads in sequence, but that first read is slow |
+| Rewrite a MiB when writeback finds over 24 runs in it | 4 to 10 times the change, and again every hour for a busy MiB with hourly snapshots |
 | **Move each redirected block back when its snapshot is deleted** | One read, one write and a share of a leaf for each changed block, so 1% of the volume |
 
-The third restores the former layout exactly, because the deleted snapshot's map names both the block and its former address:
+The first plan kept each former address in the deleted map until its block had moved, which would have given addresses a second kind of owner. What was
+built frees them as before, and takes each from the allocator again one checkpoint later. The allocator uses single free blocks last, so they are still free then, and
+one that is not only stays a gap. The leaf alone shows where a block belongs, because the blocks of a run have one difference between address and index.
 
-1. A deletion frees a version at once, as now, unless its address continues a run of the live leaf. Such a version stays in the deleted map.
-2. Deferrable background work reads the live block, and writes it to that address. That is safe after the checkpoint that has stored the deletion, since nothing reads the address then.
-3. The next checkpoint points the live leaf at the address if the block's stamp is unchanged, and frees the other address. A crash before it only repeats the copy.
-4. A full disk, or a new snapshot that retains the block, skips the move and frees the version.
+A move is a copy with the same stamp, which writeback already handles for repairs, so the format and the protocol do not change. The stamp alone does not make
+it safe: a salvage can install other data with the same stamp. A random test did not notice the removal of either check against that, so a second test delays each
+request in turn.
 
-Stamps and checksums do not change, so each replica does this alone, and the protocol knows nothing of it.
+@@NIGHTLY@@
+
+The repair follows only the deletion of a volume's oldest snapshot, since any other passes most of its versions on. A restart forgets the remaining moves,
+until a later snapshot changes the same MiB. The first run of the benchmark moved 210 blocks, because its driver did not advance the clock for paced reads.
