@@ -4,11 +4,12 @@
 //! exceed a disk's capacity, because no write is refused for it. Such a disk takes no new replica.
 
 use bytesize::ByteSize;
-use voldrain_api::{ApiError, ErrorKind};
+use voldrain_api::{ApiError, ErrorKind, SCOPED_IDENTITY_PREFIX, VolumeSpec};
 use voldrain_types::VolumeId;
 
 use crate::placement::Reservations;
 use crate::state::{ClusterState, Priority, Volume, describe_disk};
+use crate::validation::quote_text;
 
 /// Returns the space of the snapshots that users see, or `None` without any.
 fn sum_used_bytes(volume: &Volume) -> Option<u64> {
@@ -46,6 +47,19 @@ pub(crate) fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
             format!("its snapshots exceed their space of {space}, so each replica now reserves {reserved}");
         cluster.log_event("snapshot", None, None, Some(id), message);
     }
+}
+
+/// A quota counts only the sizes of volumes, so the size bounds the `snapshot_space` that a `volumes` identity sets.
+pub(crate) fn check_requested_space(actor: &str, spec: &VolumeSpec) -> Result<(), ApiError> {
+    if actor.starts_with(SCOPED_IDENTITY_PREFIX)
+        && spec.snapshot_space.is_some_and(|space| space.0 > spec.size.0)
+    {
+        let (name, size) = (quote_text(&spec.name), ByteSize(spec.size.0));
+        let message =
+            format!("only an admin may set `snapshot_space` of volume {name} above its size of {size}");
+        return Err(ApiError::new(ErrorKind::PermissionDenied, message));
+    }
+    Ok(())
 }
 
 /// Refuses a manual snapshot if a disk lacks the capacity for the first reservation, or for a further raise of it.

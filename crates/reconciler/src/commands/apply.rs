@@ -152,7 +152,7 @@ fn check_update_scope(cluster: &ClusterState, id: VolumeId, spec: &VolumeSpec) -
             "it exists with another size, other hosts or other settings",
         )),
         UpdateScope::SizeAndHosts if !has_settings(&cluster.volumes[&id].stored, spec) => {
-            let message = "only an admin may change `owner`, `claim`, `shared`, `demotion`, `max_iops`, `max_bandwidth` or `schedules` of a volume that exists";
+            let message = "only an admin may change `owner`, `claim`, `shared`, `demotion`, `max_iops`, `max_bandwidth`, `snapshot_space` or `schedules` of a volume that exists";
             Err(ApiError::new(ErrorKind::PermissionDenied, message))
         }
         UpdateScope::Nothing | UpdateScope::SizeAndHosts | UpdateScope::Everything => Ok(()),

@@ -147,6 +147,7 @@ pub fn check_quotas(cluster: &ClusterState, actor: &str, specs: &[VolumeSpec]) -
         spec.owner.as_deref().map_or(Ok(()), validate_owner)?;
         spec.claim.as_deref().map_or(Ok(()), validate_claim)?;
         let existing = cluster.index.volume_names.get(&spec.name).map(|id| &cluster.volumes[id].stored);
+        existing.map_or_else(|| crate::snapshot_space::check_requested_space(actor, spec), |_| Ok(()))?;
         let owner = spec.owner.as_deref().or(existing.map_or(Some(actor), |stored| stored.owner.as_deref()));
         let growth_bytes = spec.size.0.saturating_sub(existing.map_or(0, get_charged_bytes));
         if let Some(owner) =

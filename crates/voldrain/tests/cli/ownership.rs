@@ -90,8 +90,9 @@ async fn quota_limits_creation_and_growth_as_a_whole_request() {
         "volumes: [{name: a, size: 1MiB}, {name: b, size: 1MiB}, {name: c, size: 1MiB}]",
     );
     run("apply -f three.yaml").await.expect_error("quota of 2 volumes");
+    run("create volume a --size 4MiB --snapshot-space 5MiB").await.expect_error("above its size of 4.0 MiB");
     assert_eq!(workspace.get_json("get volumes").await, json!([]));
-    run("create volume a --size 4MiB").await.expect_exit_code(0);
+    run("create volume a --size 4MiB --snapshot-space 4MiB").await.expect_exit_code(0);
     workspace.run_ok("create volume b --size 2MiB --owner volumes/billing").await;
     run("grow a --size 7MiB").await.expect_error("its volumes have 6.0 MiB, and the request adds 3.0 MiB");
     run("grow a --size 6MiB").await.expect_exit_code(0);
