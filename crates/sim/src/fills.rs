@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use uuid::Uuid;
 use voldrain_api::{self as api, VolumeSource};
 use voldrain_history::Operation;
@@ -76,7 +77,24 @@ impl World {
             .for_each(|node| self.set_disk_delay(node, delay / 4..delay));
     }
 
+    /// Few random faults change the target of a volume before its fill ends, so half of the fills get a switchover.
+    fn move_filling_targets(&mut self) -> Result<(), Failure> {
+        let delay = Duration::from_millis(self.environment.random.random_range(0..1000));
+        self.run_for(delay)?;
+        for volume in self.list_volumes().into_iter().filter(|volume| volume.fill.is_some()) {
+            let random = &mut self.environment.random;
+            let replica =
+                volume.replicas.iter().filter(|replica| replica.node != volume.target_node).choose(random);
+            if let Some(replica) = replica.filter(|_| random.random_bool(0.5)) {
+                let request = api::MoveRequest { to: replica.node.clone() };
+                self.submit_command(Command::Move { volume: volume.name, request });
+            }
+        }
+        Ok(())
+    }
+
     fn inject_fill_faults(&mut self, unreliable_node: usize) -> Result<(), Failure> {
+        self.move_filling_targets()?;
         self.inject_faults(FAULTS_PER_ROUND, unreliable_node)?;
         self.stop_faults();
         self.uncordon(&Vec::from_iter(0..self.environment.settings.node_count))?;
