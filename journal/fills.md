@@ -23,3 +23,17 @@ the rest of each back. The length doubles while scans find little data, so an em
 
 - A clone whose parent was deleted by force showed as healthy, without any warning.
 - One corrupt page made a snapshot corrupt on all replicas. [bugs/lost-version-spreads.md](bugs/lost-version-spreads.md) has it.
+
+## Measurements
+
+One run of the command line against a local cluster with three replicas, on tmpfs and four cores of a shared machine, with the development profile.
+**It does not show the goal of 400 MiB/s.**
+
+| Operation | Time |
+|---|---|
+| Import of 1 GiB, for comparison | 7.9 s |
+| Clone of 1 GiB | 5.8 s |
+| Clone of a nearly empty TiB | 148 ms |
+| Revert without a changed block | 24 ms |
+
+No process exceeded 95 MiB.

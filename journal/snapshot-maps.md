@@ -69,7 +69,7 @@ their host in each run of 90 s, and its disk was noisy.
 | CPU a request, µs | 59 | 57 | 53 |
 
 The medians are 1.08 and 1.06 times those without snapshots, but the ranges are far too wide to prove the goal.
-@@TMPFS@@
+
 ## Fragmentation
 
 `nightly-snapshots` reads 1 GiB in sequence at depth 8, before and after 30 temporary snapshots. It ran on a shared machine, so the request
@@ -103,7 +103,8 @@ A move is a copy with the same stamp, which writeback already handles for repair
 it safe: a salvage can install other data with the same stamp. A random test did not notice the removal of either check against that, so a second test delays each
 request in turn.
 
-@@NIGHTLY@@
+With the repair, `nightly-snapshots` at 1% moved all 78,330 redirected blocks back. A sequential read then took 2.0 requests for each MiB, and ran at
+2,721 MiB/s against 2,714 before the snapshots. That is one run on tmpfs of a shared machine.
 
 The repair follows only the deletion of a volume's oldest snapshot, since any other passes most of its versions on. A restart forgets the remaining moves,
 until a later snapshot changes the same MiB. The first run of the benchmark moved 210 blocks, because its driver did not advance the clock for paced reads.
