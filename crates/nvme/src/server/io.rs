@@ -22,6 +22,7 @@ use super::{
     BUFFER_TIMEOUT, ChangeCount, ConnectionKey, HOLD_TIMEOUT, NvmeServer, Output, TRANSFER_TIMEOUT,
     encode_clock,
 };
+use crate::buffer::allocate_aligned_buffer;
 use crate::codec::{
     AnaState, BlockRange, Command, DataRange, DataTransfer, Operation, Pdu, ProtocolError, Status,
 };
@@ -320,7 +321,9 @@ impl NvmeServer {
         if data.len() == command.length_bytes as usize {
             command.data = data;
         } else {
-            buffer.reserve(missing_bytes);
+            if buffer.is_empty() {
+                *buffer = allocate_aligned_buffer(missing_bytes, 0);
+            }
             buffer.extend_from_slice(&data);
             if data.len() < missing_bytes {
                 return Ok(());

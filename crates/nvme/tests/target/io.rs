@@ -31,10 +31,10 @@ fn largest_write_is_assembled_from_data_pdus() {
         fixture
             .send_pdu(io, Pdu::HostData { range, is_last: end == data.len(), data: data.slice(start..end) });
     }
-    assert_eq!(
-        fixture.answer_request(Ok(Bytes::new())).operation,
-        HostOperation::Write { offset_bytes: 4096, data }
-    );
+    let operation = fixture.answer_request(Ok(Bytes::new())).operation;
+    assert_eq!(operation, HostOperation::Write { offset_bytes: 4096, data });
+    // The store would copy data at any other address.
+    assert!(matches!(operation, HostOperation::Write { data, .. } if data.as_ptr().addr() % 4096 == 0));
     let completion = fixture.receive_completion(io);
     assert_eq!((completion.command_id, completion.status), (request.command_id, Status::SUCCESS));
 }
