@@ -41,6 +41,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Every wait has a bound](bounded-waits.md)
 - [Queue depths on a saturated disk](saturated-disk.md)
 - [One egress window for a node](egress-window.md)
+- [Packets for each request](packets.md)
 
 ## Failure detection
 

@@ -1,3 +1,102 @@
 # Packets for each request
 
-**Question for real machines.** When the packet rate of a network is the limit, does a send interval that follows the queueing delay raise the rate that a fleet carries, and what does it cost at a load that is carried anyway? Loopback has no packet limit, and an emulated one has no processor cost. Twelve nodes with eight shards have 88 links each, so that most links carry few volumes, as with 299 peers.
+**Problem.** On 300 machines, the network ran out of packets at 900,000 of 2 million IOPS. A request is six messages, and took 7.1 packets with 299 peers. The goal was 6, and fewer on a saturated network.
+
+**Answer.** Behind a limit on packets, a request now takes 2.7 to 4.0, and the same network carries about twice the load. Without a queue it still takes about 7.
+
+## A scale model
+
+Whether messages can share a packet depends on the rate of each connection, and not on the number of nodes. So `N` nodes with two shards have the links of the full fleet if they get 22 IOPS and 0.5 volumes for each ordered pair. Each volume then has the design load, and nearly a host connection of its own.
+
+```sh
+unshare --net bash    # then: ip link set lo up
+voldrain bench patch-cycle --scenario soak --nodes 16 --shards 2 --volumes 120 --hosts 100 --layout uneven --mix small --probes 0 \
+    --iops 5350 --keep-alive 15s --warm-up 6s --duration 8s --no-control --seed 2 --dir /dev/shm
+# During the warm-up. Each packet counts as about 42,000 bytes. The queue is behind the sender's socket, as in a tunnel.
+ip link add q type ifb; ip link set q up mtu 65536; tc qdisc add dev lo ingress
+tc filter add dev lo parent ffff: u32 match u32 0 0 action mirred egress redirect dev q
+tc qdisc add dev q root stab overhead 40000 tbf rate $((PACKETS_PER_SECOND * 42000 * 8))bit burst 2mb latency 900ms
+```
+
+22,000 packets a second are 4.1 for each offered request. That is the ratio of the virtual machines, whose tunnels carried about 30,000 a second. All figures below are from single runs on tmpfs and four Xeon cores, which other work kept 40 to 99% busy. Steal was 0 to 8% where it was read.
+
+## Where the packets come from
+
+`tcpdump` on release 0.4.0, with 20 nodes and no limit. A segment counts under its first message.
+
+| Packets a request | At the links' rate of 2 million IOPS | At that of 400,000 |
+|---|---|---|
+| Host: commands and responses | 1.55 | 1.90 |
+| Host: pure ACKs | 0.52 | 0.82 |
+| Links: barriers and their replies | 2.14 | 2.92 |
+| Links: writes and their replies | 1.04 | 1.19 |
+| Links: pure ACKs from the target | 0.75 | 1.46 |
+| Links: pure ACKs from the replica | 0.15 | 0.46 |
+| Commit notices | Under 0.005 | 0.04 |
+| Retransmissions | 0.01 | 0.06 |
+| Store positions and other tagged messages, Keep Alive, control streams | 0.13 | 0.62 |
+| Sum | 6.3 | 9.5 |
+
+The busy processors batched some messages in the first column. The same load took 7.2 packets in a quieter run. The last kind is sent by each node whatever its load, so it is 15 times smaller in the real fleet, with most of the replicas' ACKs. Heartbeats, probes and commit notices therefore do not matter. **The whole excess is the ACK of each reply**, which is due after 4 to 8 ms, because Linux bounds the delay of an ACK by [the low minimum RTO](lost-packets.md).
+
+## The floor
+
+A model gave each connection Poisson arrivals at the benchmark's skewed rates, and counted two packets for each exchange and one for each ACK that finds no message.
+
+| Packets a request at 2 million IOPS | ACK after 6 ms | After 40 ms | Send interval of 5 ms; with ACKs after 40 ms | Of 20 ms; the same |
+|---|---|---|---|---|
+| A link for each pair of shards, as today | 7.05 | 6.25 | 4.7; 4.0 | 3.1; 2.3 |
+| One for each pair of nodes, used in both directions | 6.88 | 6.18 | 4.1; 3.5 | 2.6; 1.9 |
+
+| Option | Verdict |
+|---|---|
+| One link for each pair of nodes | Not built. It was the expected cure, but gains 2 to 16%: most requests belong to a few busy volumes, whose links are dense already. It would add a hop between shards, put replies behind the other direction's data, and make one connection the limit of a small cluster |
+| ACKs after 40 ms at all times | Not built. It gives 6.25, and every lost packet then costs 50 ms instead of 8 |
+| Barriers over UDP | Not built. It saves at most the ACKs of reads, 1.4 packets, and needs its own authentication and ordering with revocations |
+| Fewer confirmations for a read | Not built. Without a clock each read needs a round trip that begins after it, and [every member must answer](shard-threads.md#many-peers). So reads can only share a barrier by waiting for one, which is the next row |
+| **A send interval that equals the queueing delay** | Chosen. It needs no change of the protocol, and costs nothing without a queue |
+
+## Each part alone
+
+Temporary switches in one build, at 22,000 packets a second. A rate above 5,350 includes the backlog of the warm-up.
+
+| Held for the queueing delay, up to 16 ms | Longer ACK delay | IOPS | Packets | Read p50, ms | Worst pause, ms |
+|---|---|---|---|---|---|
+| Nothing | No | 3,101 | 7.26 | 745 | 1,134 |
+| Links' requests | Yes | 5,540 | 3.97 | 125 | 223 |
+| And responses to hosts | Yes | 5,728 | 3.85 | 55 | 143 |
+| And the client's commands | Yes | 6,691 | 3.28 | 24 | 49 |
+| The same | No | 4,608 | 4.79 | 750 | 1,049 |
+| The same, for half of the median delay | Yes | 5,478 | 4.04 | 39 | 56 |
+
+The third row is the nearest to Linux hosts, which hold no commands. The last row but one shows that holding is not enough: the ACK leaves before the held message that could carry it.
+
+## The result
+
+| Limit, packets a second | Before: IOPS; packets; worst pause | After |
+|---|---|---|
+| None | 5,361; 7.2; 23 ms | 5,380; 6.8; 9 ms |
+| 32,000 | Not run | 5,381; 6.0; 30 ms |
+| 22,000, three runs | 2,517 to 3,389; 6.6 to 9.0; 951 to 1,134 ms | 5,564 to 5,969; 3.7 to 4.0; 57 to 76 ms |
+| 22,000 with `--mix applications` | 2,704; 8.0; 1,588 ms | 5,105; 4.0; 109 ms |
+| 14,000 | 634; 22.7; 6,778 ms, with 5 failovers | 5,066; 2.7; 1,059 ms |
+
+All but the last row and one run of the third had a longest interval of 32 ms. When the limit starts at once under the full load, the worst pause is still 1.2 s at 22,000 and 4 s at 14,000, before the measured period. Its cause was not found.
+
+## Wrong guesses
+
+- **That 32 ms is a long enough interval.** At 14,000 packets a second that build completed 1,849 IOPS with 9 failovers, because the queue grew far beyond it. The limit is now 128 ms, and the estimate jumps to a delay that has stood for three steps.
+- **That linear timeouts are harmless.** An idle socket's RTO predates the queue, so it sends its next segment up to seven times. Without them, the old build sent 7.8 packets a request instead of 22.7 at the lowest limit. A socket now drops them while it is paced. Dropping them altogether gained nothing more.
+- **That a small cluster would show the gain.** The question for real machines was whether the interval raises the carried rate, and what it costs below that. Twelve nodes on 4 AMD EPYC cores with 176 links each ran the applications' mix for 8 s, with 5 to 17% steal. Their processors were the limit, and batched as much as the interval does:
+
+| Offered IOPS | Off: packets; read p50, ms | Half of the median delay | All of it, with replies |
+|---|---|---|---|
+| 22,000 | 8.4; 14 | 8.3; 16 | No report |
+| 52,000 | 6.0; 25 | 5.2; 28 | 5.6; 21 |
+| 82,000 | 3.7; 51 | 3.8; 43 | 3.4; 45 |
+
+The differences in latency follow the steal of each run. Runs with and without the interval excluded a node for a late disk.
+
+## Not covered
+
+Before Linux 6.15 the routes of `peer-routes` and of the host agent set `quickack` and a fixed minimum RTO, so each message has an ACK of its own (reasoned). Messages still share packets there.

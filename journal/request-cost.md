@@ -77,14 +77,48 @@ These runs of 1.5 s vary widely, and 0.4.0 was not measured with the host on ano
 | 1 MiB reads, MiB/s | 1,077 to 1,153 | 1,220 to 1,294 | 1.17 |
 | 1 MiB writes | 532 to 583 | 569 to 643 | 1.10 |
 
-The patch cycle at 400,000 IOPS and the comparison with SPDK were not run.
+The comparison with SPDK was not run.
+
+**Copies of a large write.** The client library sends 64 KiB in a PDU, so the target assembles a large write, and the store then copied it again to align it. The first buffer is now aligned. On the target's thread, `memmove` fell from 1.95 to 1.15 times the kernel's copy out of the socket. The rate did not change measurably: 239 to 275 MiB/s against 247 to 269 on four busy Xeon cores. A host that sends one PDU had neither copy.
+
+**Threads for large transfers on tmpfs** were tried and not kept. They raised those busy cores' rate to 388 to 452, probably because more threads get more of a contended core. On an idle machine with 32 AMD EPYC cores, three alternating runs of 3 s gave these rates for plain release builds. The 4 KiB reads do not use the threads, so their difference is the noise.
+
+| tmpfs | 0.4.0 | Plain build, aligned | And with those threads |
+|---|---|---|---|
+| 4 KiB reads, thousands a second | 114 to 130 | 122 to 130 | 108 to 147 |
+| 4 KiB writes | 51 to 55 | 46 to 55 | 51 to 57 |
+| 1 MiB reads, MiB/s | 743 to 834 | 798 to 957 | 914 to 941 |
+| 1 MiB writes | 251 to 509 | 449 to 565 | 484 to 574 |
+
+## The patch cycle at 400,000 IOPS
+
+The goal of 400,000 IOPS with a pause of 50 ms is missed. A plain release build took turns with itself three times, on 32 AMD EPYC cores and tmpfs. It had those threads, and demotion was off.
+
+```sh
+voldrain bench patch-cycle --nodes 30 --iops 400000 --layout uneven --dir /dev/shm --closed-ports --mix small --away 4s --warm-up 2s --seed 78 --no-control
+```
+
+| Each run, in order | Limit | Without [shared packets](packets.md) | With them |
+|---|---|---|---|
+| Completed, thousands of IOPS | | 302, 269, 298 | 249, 292, 297 |
+| Packets a request | | 2.5, 2.4, 2.4 | 1.9, 1.9, 2.0 |
+| Worst pause, s | | 0.8, 1.0, 0.9 | 2.1, 0.9, 0.7 |
+| Failovers, without a fault | 0 | 531, 368, 355 | 328, 372, 592 |
+| Drain, s: half; last of the three nodes | 0.001 | 1.5; 1.6, 2.2; 2.2, 1.6; 1.6 | 2.9; 2.9, 1.8; 1.8, 1.8; 1.8 |
+| Retire, s: last | 0.002 | 0.5, 0.5, 0.5 | 0.9, 0.6, 0.4 |
+| Catch up, s: last | 0.5 to 1.3 | 2.6, 2.7, 2.5 | 4.2, 2.6, 2.2 |
+| Cores computing; in the kernel | | 15 to 17; 13 to 15 | 15 to 17; 14 to 15 |
+| Cores waiting; stolen | | 0.6 to 0.7; 0.2 to 3.8 | 0.5 to 0.7; 0.7 to 1.5 |
+
+The processors are the limit, and all nodes are late together. A request takes about 73 µs in the nodes and 28 µs in the load generators, where 32 cores allow 80 for both. Fewer packets gain nothing here, because long rounds already batch the messages.
+A profile of smaller clusters is flat: the nodes' own code is about 55% of their time, and apart from copies none of its functions exceeds 2%. The 32-core run was not profiled, so its large share in the kernel is unexplained.
 
 ## What stands in the way
 
 - **1 MiB reads** are 73% kernel time on the one thread: the copy from tmpfs, the copy to the socket, and the zeroing of the socket's pages. Checksums are 9%.
 - **4 KiB writes** are hashed and copied twice on each replica, for the log and at writeback. Those are about 14% of the profile, the cache's insertion 4%, and tmpfs about 17%.
 - **Small requests** are still half our code, in which no function exceeds 3% and all copies and allocations together are 6%. TCP is 25%, and sleeping and waking 11%.
-- **Packets did not fall.** A request has 6.3 with two peers, and 8.9 on sparse links (12 nodes at 250 IOPS each), as in 0.4.0. Each reply gets an acknowledgement of its own unless the next request follows within the delayed-ACK timer, which [the low minimum RTO](lost-packets.md) bounds. With `tbf` at about 17,000 packets a second and a queue of 300 ms, those nodes sent 10.2 and 11.5 for each completed request, against 8.2 for 0.4.0 with 90 failovers. Messages for different links cannot share a packet, so it needs one link for each pair of nodes instead of one for each pair of shards, or barriers that wait for the previous reply.
+- **Packets did not fall.** A request has 6.3 with two peers, and 8.9 on sparse links (12 nodes at 250 IOPS each), as in 0.4.0. Each reply gets an acknowledgement of its own unless the next request follows within the delayed-ACK timer, which [the low minimum RTO](lost-packets.md) bounds. With `tbf` at about 17,000 packets a second and a queue of 300 ms, those nodes sent 10.2 and 11.5 for each completed request, against 8.2 for 0.4.0 with 90 failovers. Messages for different links cannot share a packet, so it needs one link for each pair of nodes instead of one for each pair of shards, or barriers that wait for the previous reply. [packets.md](packets.md) has the cure, and refutes the first of these.
 
 ## Wrong guesses
 

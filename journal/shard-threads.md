@@ -86,6 +86,30 @@ The load is the smaller of the busy time and the CPU time. A thread that is pree
 
 [request-cost.md](request-cost.md) has the limits that were tried.
 
+**Where the time goes.** One wave on 32 AMD EPYC cores and tmpfs, with the design load of twelve nodes. A temporary switch gave each shard a thread, in the same release build. The two took turns three times.
+
+```sh
+voldrain bench patch-cycle --nodes 12 --shards 4 --iops 80000 --layout uneven --dir /dev/shm --closed-ports --mix small --away 4s --warm-up 2s \
+    --seed 78 --no-control
+```
+
+| Each run, in order | Limit | A thread for each shard | Threads that follow the load |
+|---|---|---|---|
+| Drain, s | 0.002 | 0.32, 0.32, 0.32 | 0.31, 0.31, 0.32 |
+| Retire, s | 0.002 | 0.20, 0.20, 0.19 | 0.20, 0.20, 0.20 |
+| Catch up, s | 0.10 | 0.16, 0.17, 0.15 | 0.43, 0.30, 0.21 |
+| Worst pause, ms | | 27, 24, 16 | 44, 46, 23 |
+| Read p50, ms | | 1.7, 2.8, 1.5 | 2.9, 2.8, 1.3 |
+| Read p99, ms | | 7.1, 10.6, 5.7 | 14.7, 17.0, 6.4 |
+| Cores of the nodes | | 17.7, 16.7, 18.1 | 15.5, 15.2, 16.3 |
+| Cores computing | | 9.5, 8.3, 9.9 | 7.9, 7.8, 9.2 |
+| Cores in the kernel, mostly sending | | 13.2, 12.5, 13.5 | 12.0, 11.8, 12.6 |
+| Cores waiting | | 6.9, 7.0, 6.5 | 7.6, 7.9, 8.0 |
+| Cores stolen | | 1.6, 4.3, 0.8 | 4.6, 4.4, 0.3 |
+
+The wave is one node, so half, 90% and the last are the same, and nothing waited for a disk. The limits are the benchmark's: a commit and five round trips, two commits and four round trips, and the copied bytes at the best rate.
+In this plain build the nodes take 9 to 12% less CPU. **The price is in the tail:** in each pair the worst pause was 1.4 to 1.9 times as long, the p99 1.1 to 2.1 times, and the catch-up 1.4 to 2.7 times. Only the first pair differed much in steal.
+
 **The hop between shards.** Moving a host's association to its volume's shard had gained 8% in a prototype. It was not built. Between the shards of one thread the hop is a push to a vector and a short iteration, with no wake-up. Between two busy threads it is a pipeline, which raises one volume's rate.
 
 **Links in turn.** A shard read `TCP_INFO` of every link that had sent, every 90 ms. With 299 peers that is about 400 system calls, during which the thread's other shards would now wait too. It samples 64 links at a time. This is counted, not measured.
