@@ -51,7 +51,7 @@ fn deep_queue_behind_a_low_rate_limit_is_submitted_again_beyond_its_memory(kerne
     fixture.run(
         "for node in node-0 node-1 node-2; do
              voldrain cluster stop --dir $DIR $node
-             echo 'buffer_memory = \"32MiB\"' >>$DIR/$node/config.toml
+             sed -i '1i buffer_memory = \"32MiB\"' $DIR/$node/config.toml
              voldrain cluster start --dir $DIR $node
          done",
     );
