@@ -47,6 +47,9 @@ const SWITCHOVER_PERIOD: Duration = Duration::from_secs(3);
 /// How long a node is named after its last evidence, if the cap allows no verdict.
 const SYMPTOM_LIFETIME: Duration = Duration::from_secs(10);
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(2);
+/// This much CPU steal explains a disk latency under a light load of up to `MAX_STOLEN_LATENCY_MS`.
+const MIN_EXPLAINING_STEAL_PERCENT: u32 = 20;
+const MAX_STOLEN_LATENCY_MS: u32 = 40;
 const MAX_NAMED_VOLUME_COUNT: usize = 5;
 
 struct Exclusion {
@@ -161,6 +164,9 @@ impl DegradationMonitor {
             return;
         }
         let node = &cluster.nodes[&id];
+        if is_explained_by_steal(node, evidence) {
+            return;
+        }
         // Targets do not start waiting for a replica with a high latency, so a verdict would only delay its return.
         // But only a verdict keeps new replicas away from it, and has those rebuilt that never catch up.
         let since = node
@@ -235,7 +241,7 @@ impl DegradationMonitor {
             since: last_verdict.map_or(cluster.now, |verdict| verdict.since),
             is_rebuild_due: previous.is_some_and(|previous| previous.is_rebuild_due),
             single_disk,
-            switchover_deadline: (!needs_failover(evidence)).then_some(cluster.now + SWITCHOVER_PERIOD),
+            switchover_deadline: get_switchover_period(evidence).map(|period| cluster.now + period),
             probe_iops: self.symptoms.get_needed_iops(id),
             probe_cpu_percent: self.symptoms.get_needed_cpu_percent(id),
         };
@@ -259,6 +265,20 @@ fn suspect_node(cluster: &mut ClusterState, id: NodeId, evidence: Evidence) {
 /// A switchover waits for the writes in flight, which takes long behind a backlog.
 fn needs_failover(evidence: Evidence) -> bool {
     evidence.is_severe() && !evidence.is_loss()
+}
+
+/// Returns `None` if the node's targets fail over at once. A disk that keeps up with its load justifies no failover.
+fn get_switchover_period(evidence: Evidence) -> Option<Duration> {
+    match evidence {
+        Evidence::DiskLatency { .. } => Some(MAX_EXCLUSION),
+        _ => (!needs_failover(evidence)).then_some(SWITCHOVER_PERIOD),
+    }
+}
+
+/// A nearly idle shard has too few timers to measure its scheduling delay, and its hypervisor also runs its disk.
+fn is_explained_by_steal(node: &Node, evidence: Evidence) -> bool {
+    matches!(evidence, Evidence::DiskLatency { mean_ms: ..=MAX_STOLEN_LATENCY_MS, .. })
+        && node.observed.statistics.steal_percent >= MIN_EXPLAINING_STEAL_PERCENT
 }
 
 /// Verdicts that are mild or about to end must not keep a far worse node in service, so that one may double the cap.

@@ -60,6 +60,7 @@ pub struct ModelNode {
     /// If set, each heartbeat reports one disk request that took this long.
     pub disk_latency: Option<Duration>,
     pub scheduling_delay: Duration,
+    pub steal_percent: u32,
     pub disk_health: DiskHealth,
     /// It cannot save its records, and so sends no report.
     pub is_inventory_stalled: bool,
@@ -565,6 +566,7 @@ impl Model {
             let statistics = NodeStatistics {
                 health_samples: Vec::from_iter(sample.into_iter().chain(congestion)),
                 busy_cpu_percent: self.nodes[index].busy_cpu_percent,
+                steal_percent: self.nodes[index].steal_percent,
                 disk_health: self.nodes[index].disk_health,
                 disk_space: self.nodes[index].disk_space,
                 connected_hosts: self.nodes[index].stalled_connections.clone(),

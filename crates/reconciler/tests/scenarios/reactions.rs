@@ -193,6 +193,24 @@ fn late_disk_gets_a_verdict_only_if_the_scheduling_delay_does_not_explain_it() {
 }
 
 #[test]
+fn disk_of_14_ms_causes_no_failover_and_no_verdict_under_steal() {
+    for (steal_percent, expected_verdict_count) in [(5, 1), (40, 0)] {
+        // The node has too many targets for switchovers within 3 s.
+        let mut model = create_fleet(6, 3000);
+        model.nodes.iter_mut().for_each(|node| node.disk_latency = Some(Duration::from_millis(1)));
+        model.run_for(Duration::from_secs(5));
+        model.change_node(0, |node| {
+            (node.steal_percent, node.disk_latency) = (steal_percent, Some(Duration::from_millis(14)));
+        });
+        model.run_for(Duration::from_secs(9));
+        assert_eq!(
+            ["node-degraded", "failover"].map(|kind| count_events(&model, kind)),
+            [expected_verdict_count, 0]
+        );
+    }
+}
+
+#[test]
 fn target_that_is_cut_off_without_requests_does_not_wait_for_an_empty_budget() {
     let mut model = create_fleet(30, 600);
     (0..10).for_each(|index| model.change_node(index, |node| node.has_slow_replicas = true));
