@@ -70,3 +70,13 @@ In the simulator, outbound queues of 60 ms dropped 66 to 69% of the bytes withou
 With 1 million IOPS offered to 30 nodes on 32 cores and tmpfs, ad0eba0d made 316 failovers for a late disk. At 400,000 it made none in two runs. A backlog of 1 s overrode the fleet's shortage of CPU, and any overloaded volume has one.
 Each shard now reports how late its timers fire and the age of its oldest disk request, and a disk counts only if that age is four times the lateness. The same comparison finds a slow disk in an overloaded fleet. Subtracting the lateness on the node was rejected: beside noisy
 nodes that then report nothing, a quiet one on the same slow storage would stand out.
+
+## What 300 machines showed
+
+At 400,000 IOPS, 348455cc made no failover under load, but volumes paused for 2 to 7 s throughout. They waited for other requests to three machines with 57% steal, whose round trips took 70 to 86 ms although their sockets held only 190 KB. That is about the smallest window with its share for waiting flows, so the floor had bounded the pause and not removed its cause. The window's size was not sampled, so this is an inference.
+
+The rule for a foreign delay fails there, because any prompt reply lowers the estimate again. The target now includes three times the shard's scheduling delay, which a smaller window cannot shorten. Such a node should then no longer count as congested, so that its late replies get the usual verdict. Neither effect has been measured on many machines.
+
+Without demotion, one machine with 68% steal kept its 150 targets and paused them for 24 s. So a node with outlying steal and a lasting backlog of its own now gets a verdict, and its targets switch over. A backlog alone was rejected as the evidence, because congestion on a few nodes must cause no reaction. Only the reconciler's model has tested this rule.
+
+During the set-up, 11 verdicts on nearly idle disks of 12 to 16 ms caused 935 failovers, because targets that have not switched over after 3 s fail over. That verdict now allows 160 s, and 20% steal explains up to 40 ms.
