@@ -81,7 +81,7 @@ The third row is the nearest to Linux hosts, which hold no commands. The last ro
 | 22,000 with `--mix applications` | 2,704; 8.0; 1,588 ms | 5,105; 4.0; 109 ms |
 | 14,000 | 634; 22.7; 6,778 ms, with 5 failovers | 5,066; 2.7; 1,059 ms |
 
-All but the last row and one run of the third had a longest interval of 32 ms. When the limit starts at once under the full load, the worst pause is still 1.2 s at 22,000 and 4 s at 14,000, before the measured period. Its cause was not found. A later build, with demotion and the congestion windows for each peer, had 0.14 and 0.23 s at that onset, and then 5,400 IOPS, 4.1 packets and pauses of 68 and 74 ms.
+All but the last row and one run of the third had a longest interval of 32 ms. When the limit starts at once under the full load, the worst pause is still 1.2 s at 22,000 and 4 s at 14,000, before the measured period. Its cause was not found. A later build, with demotion and a congestion window for each link, had 0.14 and 0.23 s at that onset, and then 5,400 IOPS, 4.1 packets and pauses of 68 and 74 ms.
 
 ## Wrong guesses
 
