@@ -153,3 +153,26 @@ mod schema {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use voldrain_fuzz::{fuzz_parser, mutate_message};
+
+    use super::*;
+
+    #[test]
+    fn fuzzed_manifests_round_trip_and_name_only_small_packs() {
+        let pack =
+            Pack { first_block: 5, end_block: 500, data_block_count: 9, is_whole: true, stored_bytes: 99 };
+        let sample = Manifest {
+            description: Some(BackupDescription { size_bytes: 1 << 40, ..Default::default() }),
+            layers: vec![Layer { number: 1, snapshot_uuid: Uuid::max(), packs: vec![pack] }],
+        };
+        fuzz_parser(5000, vec![sample.encode()], mutate_message, |input| {
+            let manifest = Manifest::decode(input).ok()?;
+            assert!(manifest.iter_packs().all(|(_, pack)| crate::pack::get_max_pack_bytes(pack) < 20 << 20));
+            assert_eq!(Manifest::decode(&manifest.encode()).unwrap(), manifest);
+            Some(manifest.encode())
+        });
+    }
+}

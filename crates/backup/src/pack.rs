@@ -48,3 +48,31 @@ pub(crate) fn decode_pack(pack: &Pack, mut contents: Bytes) -> Option<Vec<Extent
     }
     Some(extents)
 }
+
+#[cfg(test)]
+mod tests {
+    use voldrain_fuzz::{fuzz_parser, mutate_bytes};
+
+    use super::*;
+
+    #[test]
+    fn fuzzed_packs_have_whole_ascending_extents_in_their_range() {
+        let pack =
+            Pack { first_block: 5, end_block: 500, data_block_count: 1, is_whole: false, stored_bytes: 0 };
+        let zeros = [0, 2, 0, 7, 300, 0].map(u32::to_le_bytes).concat();
+        let data = [[3, 1, 1].map(u32::to_le_bytes).concat(), vec![1; BLOCK_SIZE]].concat();
+        fuzz_parser(5000, vec![zeros, data], mutate_bytes, |input| {
+            let mut next_block = pack.first_block;
+            for Extent { blocks, content, .. } in decode_pack(&pack, input.to_vec().into())? {
+                assert!(
+                    next_block <= blocks.start && blocks.start < blocks.end && blocks.end <= pack.end_block
+                );
+                if let ExtentContent::Data(data) = content {
+                    assert_eq!(data.len() as u64, (blocks.end - blocks.start) * BLOCK_SIZE as u64);
+                }
+                next_block = blocks.end;
+            }
+            Some(input.to_vec())
+        });
+    }
+}

@@ -269,7 +269,8 @@ impl From<Backup> for BackupRow {
             created_at_ms: description.created_at_ms,
             size_bytes: description.size_bytes,
             logical_block_size: description.logical_block_size,
-            owner: description.owner,
+            // Without TLS the owner is no identity, and a manifest could not name it.
+            owner: description.owner.filter(|owner| owner.contains('/')),
             scheduled: description.request_uuid.is_none(),
             changed_bytes,
             uploaded_bytes,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use voldrain_types::{Schedule, SnapshotKind};
+use voldrain_types::{Schedule, SnapshotChange, SnapshotKind, SnapshotOutcome};
 
 use super::{VolumeTask, VolumeView, get_unix_time_ms, wait_for_change};
 
@@ -29,7 +29,7 @@ impl VolumeTask {
         }
     }
 
-    /// Returns when the next snapshot is due. `taken_at_ms` keeps it from replacing one that somebody has deleted.
+    /// Returns when it must be called again. `taken_at_ms` keeps it from replacing one that somebody has deleted.
     async fn advance_snapshots(
         &self,
         view: &VolumeView,
@@ -38,9 +38,6 @@ impl VolumeTask {
     ) -> Result<u64, String> {
         let scheduled =
             Vec::from_iter(view.iter_snapshots().filter(|snapshot| snapshot.kind == SnapshotKind::Scheduled));
-        for expired in scheduled.iter().rev().skip(schedule.retained_count as usize) {
-            self.delete_snapshot(&expired.name).await?;
-        }
         let (uuid, now_ms) = (view.record.uuid, get_unix_time_ms());
         // A time in the future comes from a wrong clock, and must not stop the schedule.
         let times = scheduled.iter().map(|snapshot| snapshot.created_at_ms).chain(*taken_at_ms);
@@ -49,7 +46,18 @@ impl VolumeTask {
             let name = format_snapshot_name(schedule.get_slot_ms(uuid, now_ms));
             self.create_snapshot(&name, SnapshotKind::Scheduled).await?;
             *taken_at_ms = Some(now_ms);
+            return Ok(now_ms);
         }
-        Ok(due_ms)
+        let backup_source = view.get_protection().request.as_ref().and_then(|request| request.snapshot);
+        let expired = scheduled.iter().rev().skip(schedule.retained_count as usize);
+        let mut deadline_ms = due_ms;
+        for snapshot in expired.filter(|snapshot| Some(snapshot.uuid) != backup_source) {
+            // The target refuses it for as long as a clone or a revert reads the snapshot, which must not stop the schedule.
+            let deletion = SnapshotChange::Delete { name: snapshot.name.clone() };
+            if self.shared.node.change_snapshots(self.id, deletion).await == SnapshotOutcome::Unavailable {
+                deadline_ms = due_ms.min(now_ms + RETRY_DELAY_MS);
+            }
+        }
+        Ok(deadline_ms)
     }
 }

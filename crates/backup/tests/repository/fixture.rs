@@ -42,6 +42,11 @@ impl Volume {
         }
     }
 
+    pub fn fill_blocks(&mut self, blocks: Range<u64>, byte: u8) {
+        self.sequence += 1;
+        self.blocks.extend(blocks.map(|block| (block, (self.sequence, Some(vec![byte; BLOCK_SIZE].into())))));
+    }
+
     pub fn discard_blocks(&mut self, blocks: Range<u64>) {
         self.sequence += 1;
         self.blocks.extend(blocks.map(|block| (block, (self.sequence, None))));

@@ -3,4 +3,5 @@
 mod damage;
 mod deletion;
 mod fixture;
+mod released;
 mod uploads;

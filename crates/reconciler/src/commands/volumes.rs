@@ -40,7 +40,9 @@ pub fn keep_volume_for_snapshots(
     }
     let message = format!("deleted; it remains as {new_name} until its snapshots are deleted");
     cluster.log_event("delete", Some(actor), None, Some(id), message);
-    cluster.update_volume(id, Priority::Command, |record| record.name = new_name);
+    // Further scheduled backups would displace those from before the deletion.
+    cluster
+        .update_volume(id, Priority::Command, |record| (record.name, record.protection) = (new_name, None));
     cluster.update_volume_intent(id, Priority::Command, |stored| stored.is_kept_for_snapshots = true);
     Ok(Accepted { keys: vec![crate::RecordKey::Volume(id)], ..accept_deletion(cluster, true) })
 }

@@ -208,7 +208,10 @@ async fn manifest_restores_several_backups_into_a_new_cluster() {
         }
         contents.push(export_source(&workspace, "v").await);
         let id = workspace.get_json("backup volume v --repository r").await["id"].take();
-        volumes.push(json!({"name": format!("v{index}"), "target_node": "node-0", "source": {"backup": id}}));
+        let (name, owner) =
+            (format!("v{index}"), workspace.get_json("get backups --repository r").await[0]["owner"].take());
+        volumes
+            .push(json!({"name": name, "owner": owner, "target_node": "node-0", "source": {"backup": id}}));
     }
     workspace.run_ok("cluster down --dir cluster --remove").await;
     start_nodes(&workspace, "").await;
@@ -292,4 +295,29 @@ async fn snapshot_of_an_attached_volume_is_exported_and_leaves_no_clone() {
     workspace.run("export v@absent x").await.expect_error("has no snapshot");
     workspace.run("export v@s absent/x").await.expect_error("cannot create");
     assert_eq!(select_field(&workspace.get_json("get volumes").await, "name"), json!(["v"]));
+}
+
+#[tokio::test]
+async fn schedule_keeps_the_snapshot_of_a_running_backup_and_ends_with_its_volume() {
+    let workspace = start_cluster("--node-setting backup_bandwidth=1KiB").await;
+    import_random_bytes(&workspace, 8 * MIB, 1).await;
+    let list_names = async || {
+        let names = select_field(&workspace.get_json("get snapshots").await, "name");
+        serde_json::from_value::<Vec<String>>(names).unwrap()
+    };
+    workspace.run_ok("set volume v --snapshot-interval 1s --snapshot-count 60").await;
+    wait_until("a snapshot exists", async || !list_names().await.is_empty()).await;
+    let source = list_names().await.pop().unwrap();
+    workspace.run_ok(&format!("backup volume v --repository r --snapshot {source} --no-wait")).await;
+    wait_until("a later snapshot exists", async || list_names().await.last() != Some(&source)).await;
+    let later = list_names().await.pop().unwrap();
+    workspace.run_ok("set volume v --snapshot-count 1").await;
+    wait_until("the later snapshot has expired", async || !list_names().await.contains(&later)).await;
+    assert_eq!(list_names().await[0], source);
+
+    workspace.run_ok("create snapshot manual --volume v").await;
+    workspace.run_ok("delete volume v --keep-snapshots").await;
+    let hidden = workspace.get_json("get snapshots manual").await[0]["volume"].take();
+    let volumes = workspace.get_json(&format!("get volumes {}", hidden.as_str().unwrap())).await;
+    assert_eq!(volumes[0]["protection"], Value::Null);
 }
