@@ -74,6 +74,19 @@ standing lag for light volumes beside a slow member, which needs grants that nev
 
 A new target has no grant, so a planned switchover now waits for the readmission.
 
+### What the full-size run and the links' congestion windows showed
+
+On 300 machines about ten busy volumes blocked a drain for 87 s. Their destination had 57% steal, and under an expired grant a stall of 250 ms still added to the lag, faster than it was repaid. Three rules changed:
+
+| Rule | Reason |
+|---|---|
+| Once the member has made progress under an expired grant, no stall adds to the lag | The lag then only falls, so the readmission has a bound |
+| The entries in flight double while that does not raise the member's latency by a quarter | With only the hosts' depth in flight, 512 entries took over 12 s in the simulator, on a member that was slow and not saturated |
+| The lag is counted in bytes, and not in entries | A smaller window splits later writes into more parts, and each part then waited for a whole earlier write |
+
+With the congestion windows, the three loads of the saturated link's test have longest requests of 0.14, 1.55 and 1.59 s without demotion, and 0.17, 1.43 and 2.42 s with it. These changes were only simulated.
+A drain also prefers a destination that does not lag, stall repeatedly or have a full egress window.
+
 ## Why most requests were refused
 
 The refusals of the first pilot were the nodes' own: each request cost one of 20 tokens a second, waits of 5 ms took them all, and a long stall then found none. Now messages and requests have separate
@@ -140,3 +153,37 @@ Turning it on failed 25 existing tests. Most counted deltas or expected a wait. 
 | After a power loss, an erased ephemeral disk waited for an operator if another member had lagged | It is accepted beside `min_copies` members, of which one may lag |
 | A drain named no blocker beside a syncing member that had failed and was not dropped yet | Such a member is no evidence of progress |
 | The count of deltas no longer matched `--dry-run` | Standing deltas have their own counter |
+
+## The wrong variants in the simulator
+
+The design's model has 25 wrong variants. Each row names the `Safeguard` whose removal a test detects, or says why the simulator has none.
+
+| Variants | In the simulator |
+|---|---|
+| Acknowledge once the request is sent | `DemotionReply` |
+| The target accepts an older grant | `LatestGrant` |
+| A grant in an old epoch, during a transaction, or for an old membership (3) | `DemotionGrant`, with one script during the commit of a new epoch and one during that of a drop. The leader compares with its working record, so the first two are one check |
+| Readmit at the committed position | `InSyncReadmission` |
+| Tell the leader, and then wait again | `ReportEndsGrant` |
+| A new leader assumes an empty set | `UnknownLagAfterElection` |
+| The record omits the set, or the new target ignores it (2) | `InheritedLag`. A target cannot tell the two apart |
+| One answer from an unknown set | `LaggingLogChoice` |
+| Disallow demotion while a member lags | The code allows that and records the set. `RecordedLag` removes the record's set |
+| Promote at the committed position | `InSyncPromotion` |
+| No overlay; no confirmation (2) | `ReadOverlay`; `ReadConfirmation` |
+| The leader accepts an older counter | Not expressible: a stream keeps its order, and a new stream closes the old one. A test of the reconciler sends such a report |
+| Two grants | Not by one switch: the target and the leader both refuse the second. Each has a test |
+| Readmit before the epoch's first entry | Not by one switch: a member has no position until it is complete, which includes that entry |
+| Only followers confirm a read | Not observable: the fence of the local replica stops its target in the same step |
+| A drop counts a lagging member | It loses no write, because the drop records the set. It leaves too few copies, which a test of the reconciler checks |
+| Return to an older leader | Not expressible: a node closes its other streams, and a deposed leader cannot commit the admission of a new one |
+| Believe a deposed leader | It concerns an operator's query, which the simulator does not record |
+| Any two answers | `TrustedAnswers` |
+| All answer and not all are empty; trust at the committed position (2) | **No switch yet.** The first needs two lost disks, for which the simulator accepts any loss, and the second an old disk and a crash in the middle of a resume. Only the model exposes them |
+
+## A stalled target
+
+A frozen target's node still costs its volumes over a second, against a goal of 450 ms. To meet it, a node would have to fail over after about 300 ms of silence. The probes of the noisy machines stalled for
+200 to 300 ms in most loaded runs, and each such failover would drop 450 replicas. The timeouts were therefore left alone.
+
+What is cheap is to move the targets off a node that stalls repeatedly (`moves/repeated_stalls.rs`): a switchover copies nothing, and demotion then masks that node.

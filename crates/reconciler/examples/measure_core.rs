@@ -1,5 +1,5 @@
-//! Prints the figures in journal/wave-planning.md and journal/drain-pacing.md:
-//! `cargo run --release -p voldrain-reconciler --example measure_core [planners|fleet|pacing|rollout]`
+//! Prints the figures in journal/wave-planning.md, journal/drain-pacing.md and journal/demotion.md:
+//! `cargo run --release -p voldrain-reconciler --example measure_core [planners|fleet|pacing|rollout|demotion]`
 
 #![allow(dead_code, unused_imports, reason = "the model and its helpers are shared with the tests")]
 
@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 
 use voldrain_api::NodeState;
 use voldrain_reconciler::{Command, Config};
+use voldrain_types::LagReport;
+use voldrain_types::control::NodeMessage;
 
 use crate::model::Model;
 use crate::planning::*;
@@ -142,12 +144,53 @@ fn measure_rollout() {
     }
 }
 
+/// Every node sends its budget for one second: 20 messages, each with 10 requests and the 10 readmissions before them.
+fn measure_demotions() {
+    for node_count in [300, 1000] {
+        let mut model = Model::new(node_count, node_count);
+        model.create_fleet(node_count * 150);
+        model.wait_until_healthy();
+        let mut requests = vec![Vec::new(); node_count];
+        for (index, node) in model.nodes.iter().enumerate() {
+            let records =
+                node.inventory.volumes.values().filter(|record| record.target_node.0 as usize == index + 1);
+            requests[index].extend(records.map(|record| {
+                (
+                    record.id,
+                    record.members.iter().map(|member| member.node).find(|id| *id != record.target_node),
+                )
+            }));
+        }
+        let (mut busy_time, transaction_count) = (Duration::ZERO, model.transaction_count);
+        for round in 0..20 {
+            for (index, requests) in requests.iter().enumerate() {
+                let volumes = requests.iter().cycle().skip(10 * round).take(20).enumerate();
+                let reports = Vec::from_iter(volumes.map(|(position, &(id, node))| LagReport {
+                    requested_node: node.filter(|_| position >= 10),
+                    ..model.build_lag_report(index, id)
+                }));
+                let start = Instant::now();
+                model.send_message(index, NodeMessage::LagReports { reports });
+                model.core.process(model.now);
+                busy_time += start.elapsed();
+            }
+            model.run_for(Duration::from_millis(50));
+        }
+        println!(
+            "{node_count} nodes: {} grants in {busy_time:?} of the reconciler's thread, {} transactions",
+            model.demotion_verdicts.iter().filter(|verdict| verdict.is_granted).count(),
+            model.transaction_count - transaction_count
+        );
+    }
+}
+
 fn main() {
-    let measurements: [(&str, fn()); 4] = [
+    let measurements: [(&str, fn()); 5] = [
         ("planners", measure_planners),
         ("fleet", measure_fleet_sizes),
         ("pacing", measure_pacing),
         ("rollout", measure_rollout),
+        ("demotion", measure_demotions),
     ];
     let selection = std::env::args().nth(1);
     for (name, measure) in measurements {

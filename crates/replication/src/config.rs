@@ -66,6 +66,8 @@ pub enum Safeguard {
     RecordedLag,
     /// I9: a lagging member's log is not chosen alone.
     LaggingLogChoice,
+    /// I9: an empty or restarted member is not one of the two whose answers suffice beside a lagging one.
+    TrustedAnswers,
     /// I4: a member is ready for its promotion only with every acknowledged entry.
     InSyncPromotion,
     /// I6: reads see the entries that are acknowledged and not committed.

@@ -151,8 +151,11 @@ impl Target {
             return;
         }
         let answers = logs.iter().map(|(_, summary)| summary);
-        let quorum_answers =
+        let mut quorum_answers =
             Vec::from_iter(logs.iter().map(|(member, summary)| build_answer(member, summary)));
+        if !env.context.config.has_safeguard(Safeguard::TrustedAnswers) && logs.len() >= 2 {
+            quorum_answers.iter_mut().for_each(|answer| (answer.is_trusted, answer.is_empty) = (true, false));
+        }
         let is_conclusive = self.get_choice_quorum(env).can_choose_log(&quorum_answers, have_all_answered);
         // An old disk can have the latest epoch in its tail, and lack an entry that another member has committed.
         let candidates =

@@ -10,7 +10,6 @@ use std::time::Duration;
 use voldrain_types::quorum::Quorum;
 use voldrain_types::{DemotionVerdict, LagReport, NodeId, Timestamp, VolumeRecord};
 
-use super::lag::LagLimit;
 use super::member::MemberState;
 use super::{Target, TargetEnv};
 use crate::context::Context;
@@ -42,7 +41,8 @@ struct Delay {
 pub(super) struct Demotion {
     lagging_nodes: Vec<NodeId>,
     grant: Option<Grant>,
-    pub lag_limit: LagLimit,
+    /// The most that may be acknowledged and not durable on the demoted member.
+    pub lag_limit_bytes: usize,
     /// By `Direction`.
     delays: [Option<Delay>; 2],
     /// The request of the latest report, until its verdict.
@@ -63,7 +63,7 @@ impl Demotion {
         Self {
             lagging_nodes,
             grant: None,
-            lag_limit: LagLimit::default(),
+            lag_limit_bytes: 0,
             delays: [None; 2],
             requested_node: None,
             request_after: Timestamp::ZERO,
@@ -262,12 +262,12 @@ impl Target {
         let is_demoted = is_needed && self.may_demote(env, grant.node);
         if is_demoted != member.is_demoted {
             self.members[index].is_demoted = is_demoted;
-            self.members[index].has_caught_up_partly = false;
+            self.members[index].catch_up_pace = Default::default();
             self.demotion.grant = Some(Grant { changed_at: now, ..grant });
             self.demotion.delays = [None; 2];
             self.demotion.is_report_due |=
                 !is_demoted && !env.context.config.has_safeguard(Safeguard::ReportEndsGrant);
-            self.demotion.lag_limit = LagLimit::default();
+            self.demotion.lag_limit_bytes = 0;
             env.context.statistics.demotion_count += u64::from(is_demoted);
             env.context.credits.request_schedule(Direction::Write);
         }

@@ -1,13 +1,14 @@
 //! How far acknowledgements may run ahead of a demoted member, and how that member gets its entries.
 //!
-//! The lag grows only while the member has stalled. Once it makes progress, three writes are acknowledged for every four
+//! The lag grows only while the member has stalled. Once it makes progress, three bytes are acknowledged for every four
 //! that it stores, so the lag shrinks and no write waits for all of it. A member that is only slow therefore has no
 //! lag, and its volume behaves as without demotion. Its entries need credit like any others, and wait in the log.
-//! It has no more of them in flight than the hosts have writes, so the queues that volumes share grow no longer either.
+//! It has more of them in flight than the hosts have writes only while that lengthens no queue.
 
 use std::time::Duration;
 
-use voldrain_types::{SequenceNumber, Timestamp};
+use voldrain_storage::Entry;
+use voldrain_types::{BLOCK_SIZE, SequenceNumber, Timestamp};
 
 use super::member::MemberState;
 use super::{Target, TargetEnv};
@@ -15,40 +16,34 @@ use crate::context::Context;
 use crate::flow::{Class, Direction, Turn, TurnOutcome};
 use crate::replicator::MAX_OVERTAKE_DURATION;
 
-/// The limit falls by one entry for this many that the member stores.
-const DECAY_DIVISOR: u64 = 4;
+/// The limit on the lag falls by one byte for this many that the member stores.
+const DECAY_DIVISOR: usize = 4;
 /// A member that is prompt again gets this many more entries at once, to catch up.
 const CATCH_UP_ENTRY_COUNT: usize = 8;
 /// A member has stalled after this multiple of its usual latency without progress.
 const STALL_LATENCY_FACTOR: u32 = 2;
-/// Once the member has made progress under an expired grant, only a stall this long adds to the lag, so that the member
-/// is readmitted.
-const LONG_STALL_DURATION: Duration = Duration::from_millis(250);
 
-/// The most entries that may be acknowledged and not durable on the demoted member.
-#[derive(Clone, Copy, Default)]
-pub(super) struct LagLimit {
-    /// In units of one entry divided by `DECAY_DIVISOR`.
-    scaled_count: u64,
+/// Returns what flow control charges for `entries`. A write is split by the window of the moment, so counts of entries
+/// from different times cannot be compared.
+fn sum_bytes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> usize {
+    entries.into_iter().map(|entry| entry.operation.get_data_length().max(BLOCK_SIZE)).sum()
 }
 
-impl LagLimit {
-    /// Leaves a margin for the writes that arrive between the end of the stall and this volume's turn.
-    fn raise_to(&mut self, entry_count: u64) {
-        self.scaled_count = self.scaled_count.max(entry_count * (DECAY_DIVISOR + 1) + DECAY_DIVISOR);
-    }
+/// How many entries a demoted member gets at once beyond those that the hosts' writes need. They cost nothing while they
+/// do not raise its latency, as on a machine that is slow and not saturated.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CatchUpPace {
+    /// Since its demotion began.
+    min_latency: Option<Duration>,
+    extra_count: usize,
+}
 
-    fn record_progress(&mut self, entry_count: u64) {
-        self.scaled_count = self.scaled_count.saturating_sub(entry_count);
-    }
-
-    /// Returns how many entries the member must store until the next `entry_count` after its own are within the limit.
-    fn count_required_entries(self, entry_count: u64) -> u64 {
-        (entry_count * DECAY_DIVISOR).saturating_sub(self.scaled_count).div_ceil(DECAY_DIVISOR - 1)
-    }
-
-    fn get_entry_count(self) -> u64 {
-        self.scaled_count / DECAY_DIVISOR
+impl CatchUpPace {
+    pub fn record_latency(&mut self, latency: Duration, max_count: usize) {
+        let is_free = self.min_latency.is_some_and(|min_latency| latency <= min_latency + min_latency / 4);
+        self.extra_count =
+            if is_free { (2 * self.extra_count).clamp(1, max_count) } else { self.extra_count / 2 };
+        self.min_latency = Some(self.min_latency.map_or(latency, |min_latency| min_latency.min(latency)));
     }
 }
 
@@ -61,7 +56,8 @@ impl MemberState {
             context.credits.get_stall_start(self.get_resource()).into_iter().chain(link_start).min()?;
         // One long round was a stall. If the member has not caught up after it, it may have become slow.
         let [previous, latest] = context.credits.get_round_latencies(self.get_resource());
-        let usual_latency = if self.has_caught_up_partly { latest } else { previous.min(latest) };
+        let usual_latency =
+            if self.catch_up_pace.min_latency.is_some() { latest } else { previous.min(latest) };
         Some(start + min_duration.max(usual_latency * STALL_LATENCY_FACTOR))
     }
 }
@@ -74,24 +70,42 @@ impl Target {
         if !member.is_complete() {
             return Some(Timestamp::ZERO);
         }
-        let delay = context.masking.get_delay(&context.config);
-        let has_expired = self.demotion.has_grant_expired(member.progress_at);
-        member.find_stall_time(context, if has_expired { delay.max(LONG_STALL_DURATION) } else { delay })
+        // Otherwise a member that stalls often would never be readmitted, and the leader may be waiting for that.
+        if self.demotion.has_grant_expired(member.progress_at) {
+            return None;
+        }
+        member.find_stall_time(context, context.masking.get_delay(&context.config))
     }
 
     /// Returns how much of `durable`, which the other members hold, may be acknowledged now. The caller commits what
     /// the demoted member holds of that.
     pub(super) fn limit_lag(&mut self, context: &Context, durable: SequenceNumber) -> SequenceNumber {
         let Some(member) = self.members.get_demoted() else { return durable };
-        let committed = self.log.committed.sequence;
-        let stored = member.get_complete_sequence().unwrap_or(committed).max(committed);
+        let (committed, acknowledged) = (self.log.committed.sequence, self.log.acknowledged);
+        let stored = member.get_complete_sequence().unwrap_or(committed).min(durable).max(committed);
         let may_grow = self.find_lag_growth_time(context).is_some_and(|time| time <= context.now);
-        let limit = &mut self.demotion.lag_limit;
-        limit.record_progress(stored.min(durable).0.saturating_sub(committed.0));
-        if may_grow && durable > stored {
-            limit.raise_to(durable.0 - stored.0);
+        let has_expired = self.demotion.has_grant_expired(member.progress_at);
+        let mut entries = self.log.entries.iter().take_while(|entry| entry.position.sequence <= durable);
+        let stored_bytes = sum_bytes(entries.by_ref().take((stored.0 - committed.0) as usize));
+        let mut sequence = stored.max(acknowledged);
+        let mut lag_bytes = sum_bytes(entries.by_ref().take((sequence.0 - stored.0) as usize));
+        let limit_bytes = &mut self.demotion.lag_limit_bytes;
+        *limit_bytes = limit_bytes.saturating_sub(stored_bytes / DECAY_DIVISOR);
+        for entry in entries {
+            lag_bytes += sum_bytes([entry]);
+            if may_grow {
+                // The margin is for the writes that arrive between the end of the stall and this volume's turn.
+                *limit_bytes = (*limit_bytes).max(lag_bytes + lag_bytes / DECAY_DIVISOR + sum_bytes([entry]));
+            } else if lag_bytes > *limit_bytes {
+                break;
+            }
+            sequence = entry.position.sequence;
         }
-        durable.min(SequenceNumber(stored.0 + limit.get_entry_count()).max(self.log.acknowledged))
+        // A margin that is no longer used would only delay the readmission.
+        if has_expired && !may_grow {
+            *limit_bytes = (*limit_bytes).min(lag_bytes + stored_bytes);
+        }
+        sequence.min(durable)
     }
 
     /// Sends the demoted member the entries that it has credit for, until the volume's usage is `quantum_end`.
@@ -109,21 +123,23 @@ impl Target {
         let delay = env.context.masking.get_delay(&env.context.config);
         let is_prompt = member.latency.latest <= delay
             && member.find_stall_time(env.context, delay).is_none_or(|time| now < time);
-        let queued_count = self.queues.writes.count_queued_writes();
+        let queued_bytes = self.queues.writes.count_queued_writes()
+            * (self.queues.writes.get_next_length() as usize).max(BLOCK_SIZE);
+        let write_bytes = sum_bytes(self.log.iter_unacknowledged()) + queued_bytes;
         // All that the waiting writes need is sent at once, or they would wait for two round trips.
-        let required_count =
-            self.demotion.lag_limit.count_required_entries((self.log.entries.len() + queued_count) as u64);
-        let write_count = self.log.count_unacknowledged() + queued_count;
-        let max_flight_count =
-            (required_count as usize).clamp(write_count, write_count + write_count.div_ceil(3)).max(1)
-                + if is_prompt { CATCH_UP_ENTRY_COUNT } else { 0 };
+        let excess_bytes = (sum_bytes(self.log.iter_acknowledged()) + write_bytes)
+            .saturating_sub(self.demotion.lag_limit_bytes);
+        let required_bytes = excess_bytes.min(write_bytes) * DECAY_DIVISOR / (DECAY_DIVISOR - 1);
+        let max_flight_bytes = required_bytes.max(write_bytes).max(1);
+        let extra_count = member.catch_up_pace.extra_count + if is_prompt { CATCH_UP_ENTRY_COUNT } else { 0 };
         // `Target::is_starved` does not apply, because the waiting writes are in the log.
         let oldest_arrival = self.queues.writes.get_oldest_arrival();
-        let is_starved = oldest_arrival.is_some_and(|time| now >= time + 2 * MAX_OVERTAKE_DURATION);
+        let is_starved =
+            oldest_arrival.is_some_and(|time| now >= time.max(flow.progress_at) + 2 * MAX_OVERTAKE_DURATION);
         let class = if is_starved { Class::Starved } else { class };
         while member.has_unsent_entries(&self.log)
             && !member.is_waiting_for_space
-            && (member.count_entries_in_flight() < max_flight_count || !member.is_complete())
+            && (member.sum_bytes_in_flight(extra_count) < max_flight_bytes || !member.is_complete())
         {
             if flow.usage.get_bytes(now) >= quantum_end {
                 return TurnOutcome::Yielded;
@@ -138,21 +154,5 @@ impl Target {
             flow.usage.add_request(now, member.send_next_entry(env, &self.log, class));
         }
         TurnOutcome::Finished
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn limit_falls_by_a_quarter_of_the_progress() {
-        let mut limit = LagLimit::default();
-        limit.raise_to(100);
-        let counts = [0, 4, 400, 400].map(|entry_count| {
-            limit.record_progress(entry_count);
-            limit.get_entry_count()
-        });
-        assert_eq!(counts, [126, 125, 25, 0]);
     }
 }

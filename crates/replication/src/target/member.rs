@@ -8,6 +8,7 @@ use voldrain_types::{
 };
 
 use super::TargetEnv;
+use super::lag::CatchUpPace;
 use super::latency::LatencyMeter;
 use super::log::Log;
 use crate::context::Context;
@@ -65,8 +66,7 @@ pub(super) struct MemberState {
     pub provisional_version: Option<MembershipVersion>,
     /// Requests complete without it, under a grant. It is still awaited, so commits and timeouts apply to it.
     pub is_demoted: bool,
-    /// It has stored an entry since its demotion began.
-    pub has_caught_up_partly: bool,
+    pub catch_up_pace: CatchUpPace,
     /// The member's log is durable up to here.
     pub durable: SequenceNumber,
     /// The last barrier requested for this member.
@@ -111,7 +111,7 @@ impl MemberState {
             is_unproven: false,
             provisional_version: None,
             is_demoted: false,
-            has_caught_up_partly: false,
+            catch_up_pace: CatchUpPace::default(),
             durable: SequenceNumber::default(),
 
             requested_barrier: 0,
@@ -276,8 +276,9 @@ impl MemberState {
         first_count + second_count > MIN_BATCH_ENTRY_COUNT
     }
 
-    pub fn count_entries_in_flight(&self) -> usize {
-        self.charges.len()
+    /// Returns the credit that its entries hold, apart from the first `skipped_count`.
+    pub fn sum_bytes_in_flight(&self, skipped_count: usize) -> usize {
+        self.charges.iter().skip(skipped_count).map(|(_, charge)| charge.cost_bytes).sum()
     }
 
     /// Whether the member is streaming and has not been sent all of `log`.
@@ -427,7 +428,9 @@ impl MemberState {
         let now = context.now;
         self.durable = sequence.min(self.sent);
         self.is_waiting_for_space &= self.durable < self.sent;
+        let mut last_sent_at = None;
         while let Some((_, charge)) = self.charges.pop_front_if(|(sent, _)| *sent <= sequence) {
+            last_sent_at = Some(charge.sent_at);
             context.credits.release(self.get_resource(), charge, Some(now));
             self.has_durable_entry = true;
             if now > self.group_commits[1].0 {
@@ -441,7 +444,10 @@ impl MemberState {
             self.reported_latencies.record_completion(now.saturating_sub(start));
         }
         if is_measured {
-            self.has_caught_up_partly = self.is_demoted;
+            if let Some(sent_at) = last_sent_at.filter(|_| self.is_demoted) {
+                self.catch_up_pace
+                    .record_latency(now.saturating_sub(sent_at), context.config.window_entry_count);
+            }
             context.masking.record_write_latency(self.latency.latest);
         }
         self.is_late_without_load &= !is_measured;

@@ -142,6 +142,18 @@ fn demoted_member_does_not_continue_alone() {
 }
 
 #[test]
+fn demoted_member_does_not_continue_beside_an_empty_one() {
+    check_demotion_counterexample(Safeguard::TrustedAnswers, |world| {
+        demote_node_2(world)?;
+        (0..2).for_each(|node| world.cut_power(node));
+        world.erase_disk(1);
+        world.start_node(1);
+        world.run_for(seconds(3))?;
+        check_stall(world, 1, Operation::Read)
+    });
+}
+
+#[test]
 fn volume_names_the_lagging_survivor_and_waits_for_another_member() {
     check_demotion_script(|world| {
         demote_node_2(world)?;
@@ -239,6 +251,34 @@ fn retirement_waits_for_the_readmission_of_another_member() {
         assert!(replicas[1].role == Role::InSync || has_delta, "{replicas:?}");
         world.heal_network();
         world.wait_for_node_state(&[1], NodeState::Retired)
+    });
+}
+
+#[test]
+fn busy_target_moves_to_a_slow_member_that_keeps_stalling() {
+    check_demotion_script(|world| {
+        world.set_machine_delay(2, STALL / 10);
+        world.set_deep_writes(0, &[0], 8, 1);
+        let has_moved = (0..20).try_fold(false, |has_moved, round| {
+            if has_moved {
+                return Ok(true);
+            } else if round == 3 {
+                assert_eq!(list_lagging_nodes(world), ["node-2"]);
+                world.submit_move(0, 2);
+            }
+            world.run_for(STALL)?;
+            world.set_paused(Node(2), true);
+            world.run_for(STALL)?;
+            world.set_paused(Node(2), false);
+            Ok(world.get_volume(0).unwrap().target_node == "node-2")
+        })?;
+        assert!(
+            has_moved,
+            "{:?}",
+            world.get_volume(0).map(|volume| (volume.lag, volume.moving_to, volume.message))
+        );
+        world.set_deep_writes(0, &[], 0, 0);
+        Ok(())
     });
 }
 

@@ -131,6 +131,8 @@ impl Fixture {
         let mut host = TestHost::connect(&workspace, HOST_NQN).await;
         host.write(0..BLOCK_COUNT).await;
         workspace.run_ok("wait").await;
+        // A replica that the write has left lagging could not continue alone.
+        wait_until("no replica lags", async || get_volume(&workspace).await["lag"].is_null()).await;
         Self { workspace, host }
     }
 
