@@ -7,7 +7,7 @@ use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
 
 use super::blockers::{BlockerCause, find_move_blocker};
 use crate::membership::can_backfill;
-use crate::moves::destinations::list_destinations;
+use crate::moves::destinations::{list_destinations, select_prompt_destinations};
 use crate::moves::planning::plan_destinations;
 use crate::placement::{Reservations, build_placement, find_best_node};
 use crate::redundancy::{
@@ -68,7 +68,7 @@ pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bo
             let mut destinations = list_destinations(cluster, volume);
             destinations.retain(|node| !wave.contains(node));
             if !destinations.is_empty() {
-                candidates.push((id, destinations));
+                candidates.push((id, select_prompt_destinations(cluster, volume, destinations)));
             } else if let Some(found) = find_move_blocker(cluster, volume, |node| wave.contains(&node)) {
                 cause = Some(found);
             } else if let Some(node) = add_member(&mut members, Role::InSync, MemberKind::Full) {

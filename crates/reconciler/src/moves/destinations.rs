@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 use voldrain_types::{Member, NodeId, Role, TargetPhase};
 
+use super::repeated_stalls::is_stalling;
 use super::silent_paths::has_working_path;
 use crate::state::{ClusterState, Move, MoveReason, Volume};
 
@@ -32,6 +33,21 @@ pub fn list_destinations(cluster: &ClusterState, volume: &Volume) -> SmallVec<[N
     let mut nodes = list_last_resorts(cluster, volume);
     nodes.retain(|node| is_planned_move_allowed(cluster, volume, *node));
     nodes
+}
+
+/// Omits from `nodes` those that stall repeatedly, are congested or have a lagging replica, unless that leaves none.
+pub fn select_prompt_destinations(
+    cluster: &ClusterState,
+    volume: &Volume,
+    nodes: SmallVec<[NodeId; 4]>,
+) -> SmallVec<[NodeId; 4]> {
+    let lagging_nodes = volume.get_quorum().lagging_nodes.unwrap_or_default();
+    let is_prompt = |node: &NodeId| {
+        !is_stalling(cluster, *node)
+            && !cluster.network.is_node_congested(cluster.now, *node)
+            && !lagging_nodes.contains(node)
+    };
+    if nodes.iter().any(is_prompt) { nodes.into_iter().filter(is_prompt).collect() } else { nodes }
 }
 
 /// Returns the destinations for a target that its hosts cannot reach, which include cordoned nodes.

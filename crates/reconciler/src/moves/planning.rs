@@ -8,7 +8,7 @@ use voldrain_api as api;
 use voldrain_types::{NodeId, VolumeId};
 
 use super::Moves;
-use super::destinations::list_destinations;
+use super::destinations::{list_destinations, select_prompt_destinations};
 use crate::RolloutRecord;
 use crate::planner::{Demand, NodeLoad, plan_targets};
 use crate::state::{ClusterState, MoveReason, Volume};
@@ -35,7 +35,10 @@ impl Moves {
                     .is_some_and(|planned| planned.reason == MoveReason::Drain && !planned.has_epoch())
             }));
         }
-        let candidates = ids.into_iter().map(|id| (id, list_destinations(cluster, &cluster.volumes[&id])));
+        let candidates = ids.into_iter().map(|id| {
+            let volume = &cluster.volumes[&id];
+            (id, select_prompt_destinations(cluster, volume, list_destinations(cluster, volume)))
+        });
         let mut moves =
             plan_destinations(cluster, candidates.filter(|(_, nodes)| !nodes.is_empty()).collect());
         moves.retain(|(id, destination)| {

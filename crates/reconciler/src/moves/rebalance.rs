@@ -11,6 +11,7 @@ use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use super::destinations::{is_movable, list_destinations};
 use super::planning::{PlannerInput, describe_moves};
+use super::repeated_stalls::list_steady_destinations;
 use super::start_move;
 use crate::CommandId;
 use crate::planner::Plan;
@@ -117,7 +118,7 @@ fn run_rebalance_step(cluster: &mut ClusterState, requester: &Requester, stage: 
         Stage::Collecting { mut remaining, mut collected, mut input } => {
             for id in remaining.drain(remaining.len().saturating_sub(VOLUMES_PER_STEP)..) {
                 if let Some(volume) = find_volume_to_rebalance(cluster, id) {
-                    input.add_volume(cluster, volume, &list_destinations(cluster, volume), true);
+                    input.add_volume(cluster, volume, &list_steady_destinations(cluster, volume), true);
                     collected.push(id);
                 }
             }

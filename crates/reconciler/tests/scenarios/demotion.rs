@@ -201,6 +201,17 @@ fn empty_ephemeral_disk_is_accepted_after_a_power_loss_beside_a_lagging_member()
 }
 
 #[test]
+fn drain_prefers_the_destination_that_is_in_sync() {
+    for (lagging_index, expected_index) in [(1, 2), (2, 1)] {
+        let mut model = create_cluster(3);
+        assert!(model.request_demotion(lagging_index));
+        model.drain(&[0], "patch", false);
+        model.run_for(SECOND);
+        assert_eq!(model.get_volume().moving_to, Some(get_name(expected_index)));
+    }
+}
+
+#[test]
 fn ok_to_stop_ignores_a_demotion_of_under_a_second() {
     let mut model = create_cluster(3);
     assert!(model.request_demotion(2));

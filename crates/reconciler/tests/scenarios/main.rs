@@ -35,6 +35,7 @@ mod random_faults;
 mod random_rollouts;
 mod reactions;
 mod rebuilds;
+mod repeated_stalls;
 mod replica_moves;
 mod restored_records;
 mod retirement;
