@@ -32,6 +32,8 @@ use crate::view::{Lookup, Source, View};
 /// A replica with a large share of the generation may fill it up to a fraction that rises between these
 /// two as the previous generation is written back. The rest is kept for the other replicas.
 const HEAVY_WRITER_SHARES: Range<f64> = 0.1..0.7;
+/// The same for copies. They stop earlier, or they would take all the room before a busy volume's next write.
+const COPY_SHARES: Range<f64> = 0.04..0.58;
 /// The same for any replica. Once the generation is full, all would wait for the end of the checkpoint.
 const ANY_WRITER_SHARES: Range<f64> = 0.3..0.85;
 /// A replica that has got nothing for this long may use that rest for one record, because the others can fill the
@@ -204,6 +206,11 @@ pub fn apply_logged_action(context: &mut Context, id: ReplicaId, action: &Action
     context.replicas.mark_changed(context.devices.io.now, id, cost.log_bytes + cost.unlogged_bytes);
 }
 
+fn is_host_write(context: &Context, id: ReplicaId, action: &Action) -> bool {
+    matches!(action, Action::Apply(Record::Append { .. }))
+        && context.replicas.get_replica(id).is_some_and(|replica| !replica.is_unawaited)
+}
+
 /// Logs and applies a record, whatever the limits.
 pub fn log_action(
     context: &mut Context,
@@ -226,7 +233,8 @@ pub fn log_action(
             replica.snapshot_repetition.poll_snapshots(&replica.state, context.log.get_head().number);
         record.recent_snapshots = recent.as_ref().map(encode_recent_snapshots);
     }
-    context.log.append_record(context.devices.io.now, &record, data, acknowledgement);
+    let is_host_write = is_host_write(context, id, action);
+    context.log.append_record(context.devices.io.now, &record, data, acknowledgement, is_host_write);
     let may_commit_damaged_entry = matches!(action, Action::Apply(Record::Commit(_)))
         && context
             .replicas
@@ -467,12 +475,16 @@ impl Admission {
             // An empty generation takes a record of any size.
             return writer_count > 0 && generation_bytes + cost_bytes > max_bytes;
         }
-        self.is_writeback_behind(context) || context.log.has_full_frame(context.devices.io.now)
+        self.is_writeback_behind(context, HEAVY_WRITER_SHARES)
+            || context.log.has_full_frame(context.devices.io.now)
     }
 
-    /// Whether replicas with a large share of the generation must wait.
-    pub fn is_writeback_behind(&self, context: &Context) -> bool {
-        let Range { start, end } = HEAVY_WRITER_SHARES;
+    pub fn must_copies_wait(&self, context: &Context) -> bool {
+        self.is_writeback_behind(context, COPY_SHARES)
+    }
+
+    /// Whether the generation exceeds a share that rises from `start` to `end` with the previous one's writeback.
+    fn is_writeback_behind(&self, context: &Context, Range { start, end }: Range<f64>) -> bool {
         // The first share must last until the first requests of writeback complete.
         let start = start * context.log.get_depth_factor(context.devices.io.now).min(2) as f64;
         let share = start + (end - start) * self.writeback_progress.unwrap_or(1.0);
@@ -687,7 +699,7 @@ impl Admission {
                 continue;
             }
             self.next_bypass_id += 1;
-            let bypass = write_bypass(context, self.next_bypass_id, &queue.records[position].action);
+            let bypass = write_bypass(context, id, self.next_bypass_id, &queue.records[position].action);
             let write = BypassWrite { remaining_write_count: bypass.runs.len(), bypass, is_abandoned: false };
             self.bypasses.insert(self.next_bypass_id, write);
             self.bypass_bytes_in_flight += block_count * BLOCK_BYTES;
@@ -721,15 +733,11 @@ fn choose_route(action: &Action, min_bypass_bytes: u64) -> Route {
 }
 
 /// Allocates new blocks for the data of `action`, and starts one durable write for each run of them.
-fn write_bypass(context: &mut Context, bypass_id: u64, action: &Action) -> Bypass {
+fn write_bypass(context: &mut Context, id: ReplicaId, bypass_id: u64, action: &Action) -> Bypass {
+    let lane = if is_host_write(context, id, action) { Lane::HostWrite } else { Lane::Writeback };
     let devices = &mut context.devices;
     let mut parts: VecDeque<Bytes> = action.list_data().map(|(_, data)| data.clone()).collect();
     let checksums = compute_checksums(parts.iter());
-    let lane = if matches!(action, Action::Apply(Record::Append { .. })) {
-        Lane::HostWrite
-    } else {
-        Lane::Writeback
-    };
     let (mut runs, mut remaining_block_count) = (Vec::new(), action.count_data_blocks());
     while remaining_block_count > 0 {
         let min_block_count =

@@ -241,6 +241,7 @@ impl Log {
         record: &LogRecord,
         data: impl Iterator<Item = &'a Bytes>,
         acknowledgement: Option<Acknowledgement>,
+        is_host_write: bool,
     ) {
         let frame = &mut self.open_frame;
         append_message(record, &mut frame.descriptor);
@@ -248,10 +249,10 @@ impl Log {
             frame.data_bytes += part.len() as u64;
             frame.data.push(part.clone());
         }
-        if matches!(record.action, Some(Action::Append(_))) {
+        if is_host_write {
             frame.host_writes.get_or_insert((now, 0)).1 += 1;
         }
-        frame.advances_position |= frame.host_writes.is_some()
+        frame.advances_position |= matches!(record.action, Some(Action::Append(_)))
             || self.has_missed_position
                 && matches!(record.action, Some(Action::Skip(_) | Action::ClearLostRecords(_)));
         frame.acknowledgements.extend(acknowledgement);

@@ -35,6 +35,8 @@ pub struct Replica {
     pub lost_blocks: RangeSet<u64>,
     /// See `ReplicaStore::has_weak_checksums`.
     pub has_weak_checksums: bool,
+    /// See `ReplicaStore::set_awaited`.
+    pub is_unawaited: bool,
     /// The sources of the tail's entries, apart from those that are intact in the log.
     pub tail_sources: BTreeMap<SequenceNumber, DataSource>,
     tail_reserved_block_count: u64,
@@ -80,6 +82,7 @@ impl Replica {
             damage,
             lost_blocks: RangeSet::new(),
             has_weak_checksums: false,
+            is_unawaited: false,
             tail_sources,
             tail_reserved_block_count: 0,
             changes: ChangeMap::default(),

@@ -23,6 +23,7 @@ use crate::catch_up::{CatchUp, get_copy_urgency, is_additional_replica};
 use crate::context::Context;
 use crate::copy_window::CopyWindow;
 use crate::message::ScanReply;
+use crate::promotion_delay::PromotionDelay;
 use crate::volume::Volume;
 
 /// Foreground traffic this recent makes copies smaller.
@@ -83,6 +84,7 @@ pub(crate) struct CopyScheduler {
     queue: BTreeSet<(usize, usize, VolumeId)>,
     requested_copies: Vec<RequestedCopy>,
     window: CopyWindow,
+    promotion_delay: PromotionDelay,
     /// The volumes with a fetch to request, and the tags of the requested fetches.
     fetching_volumes: BTreeSet<VolumeId>,
     fetch_tags: BTreeSet<u64>,
@@ -117,6 +119,7 @@ impl CopyScheduler {
             queue: BTreeSet::new(),
             requested_copies: Vec::new(),
             window: CopyWindow::new(config),
+            promotion_delay: PromotionDelay::default(),
             fetching_volumes: BTreeSet::new(),
             fetch_tags: BTreeSet::new(),
             received_copies: VecDeque::new(),
@@ -141,7 +144,10 @@ impl CopyScheduler {
     }
 
     pub fn has_waiting_work(&self) -> bool {
-        !self.queue.is_empty() || !self.received_copies.is_empty() || !self.fetching_volumes.is_empty()
+        !self.queue.is_empty()
+            || !self.received_copies.is_empty()
+            || !self.fetching_volumes.is_empty()
+            || self.promotion_delay.is_active()
     }
 
     pub fn has_pending_event(&self) -> bool {
@@ -163,6 +169,7 @@ impl CopyScheduler {
 
     /// Measures the latency of the request `tag`, whose source has just supplied blocks.
     pub fn record_latency(&mut self, context: &Context, tag: u64) {
+        self.promotion_delay.record_progress(context.now);
         let copy = self.requested_copies.iter_mut().find(|copy| copy.tag == tag);
         if let Some(sent_at) = copy.and_then(|copy| copy.sent_at.take()) {
             self.window.record_reply(&context.config, context.now, sent_at);
@@ -215,11 +222,21 @@ impl CopyScheduler {
         self.has_pending_event = false;
         if self.has_waiting_work() {
             let limits = Limits::new(context, &self.window, self.list_stalled_disks(context));
+            if limits.stalled_disks.is_empty() && self.received_copies.iter().any(|copy| !copy.is_urgent) {
+                self.promotion_delay.record_progress(context.now);
+            }
+            self.review_promotions(context, volumes);
             self.install_copies(context, volumes, &limits, &mut changed_volumes);
             self.request_fetches(context, volumes);
             self.request_copies(context, volumes, &limits, &mut changed_volumes);
+            self.review_promotions(context, volumes);
         }
         changed_volumes
+    }
+
+    fn review_promotions(&mut self, context: &mut Context, volumes: &FxHashMap<VolumeId, Volume>) {
+        let has_copies = !self.queue.is_empty() || !self.requested_copies.is_empty();
+        self.promotion_delay.review_replicas(context, volumes, has_copies);
     }
 
     fn take_installable_copy(
@@ -262,6 +279,7 @@ impl CopyScheduler {
             }
             let is_repair = volume.catch_up.repairs.has_request(copy.tag)
                 || volume.catch_up.fetches.has_request(copy.tag);
+            self.promotion_delay.notify_target(context, volume);
             let (catch_up, mut env) = split_volume(context, volume);
             let index = catch_up.handle_reply(&mut env, copy.tag, copy.reply);
             // A failed replica ignores the copy, so no event would free its slot.

@@ -21,6 +21,7 @@ mod links;
 mod masking;
 pub mod message;
 mod output;
+mod promotion_delay;
 mod replica;
 mod replicator;
 mod round_trips;

@@ -190,6 +190,10 @@ pub enum SessionReply {
     },
     /// Load explains the latency of this replica, so it is not slow.
     Busy,
+    /// While `is_active`, copies into its node run unpaced, so hosts should not wait for the replica yet.
+    Copying {
+        is_active: bool,
+    },
     /// A reply is late, because the disk is full.
     WaitingForSpace,
     /// The replica has released this snapshot, because the source of a copy had.

@@ -228,6 +228,9 @@ pub trait ReplicaStore {
     /// Adds reads, which count in `DiskActivity::late_time`, so that `disk` gets `iops` requests a second. 0 ends that.
     fn set_probe_rate(&mut self, disk: DiskKey, iops: u32);
 
+    /// Says whether hosts wait for the replica's entries, as they do at first. Only such entries slow down copies.
+    fn set_awaited(&mut self, replica: ReplicaId, is_awaited: bool);
+
     /// Whether records of the replica wait while the disk is full, so that no work of the disk may admit them.
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool;
 

@@ -191,6 +191,10 @@ impl<S: ReplicaStore> ReplicaStore for StoreSet<S> {
         }
     }
 
+    fn set_awaited(&mut self, replica: ReplicaId, is_awaited: bool) {
+        self.get_store_mut(replica).set_awaited(replica, is_awaited);
+    }
+
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {
         self.get_store(replica).is_waiting_for_space(replica)
     }

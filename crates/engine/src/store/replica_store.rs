@@ -162,7 +162,7 @@ impl ReplicaStore for Store {
         self.get_failure().is_none()
             && (io.disk.get_start_time(io.now, urgency) > io.now
                 || self.context.log.has_full_frame(io.now)
-                || self.admission.is_writeback_behind(&self.context))
+                || self.admission.must_copies_wait(&self.context))
     }
 
     fn get_activity(&self) -> DiskActivity {
@@ -173,6 +173,12 @@ impl ReplicaStore for Store {
         let (file, size_bytes) = self.context.log.get_permanent_prefix();
         let is_running = matches!(self.lifecycle, Lifecycle::Unconverted { .. } | Lifecycle::Running);
         self.context.devices.io.probe = DiskProbe::new(file, size_bytes, iops).filter(|_| is_running);
+    }
+
+    fn set_awaited(&mut self, replica: ReplicaId, is_awaited: bool) {
+        if let Some(replica) = self.context.replicas.get_replica_mut(replica) {
+            replica.is_unawaited = !is_awaited;
+        }
     }
 
     fn is_waiting_for_space(&self, replica: ReplicaId) -> bool {

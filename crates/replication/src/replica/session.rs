@@ -311,7 +311,7 @@ impl Replica {
     }
 
     /// Sends `body` to the target at once, if there is a session.
-    pub(super) fn send_notice(&self, context: &mut Context, body: SessionReply) {
+    pub fn send_notice(&self, context: &mut Context, body: SessionReply) {
         if let Some(session) = &self.session {
             context.send_reply(
                 session.connection,

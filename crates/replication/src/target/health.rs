@@ -240,7 +240,8 @@ impl Target {
             let is_candidate = member.record.role == Role::Syncing
                 && !member.is_awaited()
                 && member.is_complete()
-                && member.failure.is_none();
+                && member.failure.is_none()
+                && (is_needed || !member.is_node_copying);
             let lagging_since = member.lagging_since.take().unwrap_or(context.now);
             let awaited_latency =
                 awaited_latency.max(context.credits.get_standing_latency(context.now, member.get_resource()));

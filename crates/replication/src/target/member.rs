@@ -89,6 +89,8 @@ pub(super) struct MemberState {
     pub delivered_at: Timestamp,
     /// It has said that its disk works and is not busy, and has not finished the sampled entry since.
     pub is_late_without_load: bool,
+    /// See `SessionReply::Copying`.
+    pub is_node_copying: bool,
     /// Since when it has been complete and has not been awaited, because it does not keep up.
     pub lagging_since: Option<Timestamp>,
     /// The samples and waits while it was awaited, until the node takes them for its report.
@@ -125,6 +127,7 @@ impl MemberState {
             progress_at: Timestamp::ZERO,
             delivered_at: Timestamp::ZERO,
             is_late_without_load: false,
+            is_node_copying: false,
             lagging_since: None,
             reported_latencies: LatencySummary::default(),
             changed_at: now,

@@ -141,6 +141,7 @@ impl Target {
                 }
                 return;
             }
+            SessionReply::Copying { is_active } => member.is_node_copying = is_active,
             SessionReply::Contended => {
                 return env.context.credits.get_window(member.get_resource()).mark_contended(now);
             }

@@ -66,6 +66,23 @@ impl Fleet {
         Ok(())
     }
 
+    fn count_in_sync_replicas(&self) -> usize {
+        let roles = self.world.list_member_roles(RETURNING_NODE);
+        roles.iter().filter(|(_, role)| *role == Role::InSync).count()
+    }
+
+    /// Starts a catch-up of 30 volumes on a slow disk, and runs until many of them lack no block.
+    fn start_long_catch_up() -> Result<Self, Failure> {
+        let mut fleet = Self::start(create_settings(0), 30)?;
+        fleet.world.set_disk_bandwidth(RETURNING_NODE, 100 << 10);
+        fleet.world.uncordon(&[RETURNING_NODE])?;
+        fleet.world.run_until(seconds(20), |world| {
+            (world.get_coverage().catch_up_bytes <= 40 * 4096).then(|| "too few blocks are copied".to_owned())
+        })?;
+        fleet.world.run_for(seconds(1))?;
+        Ok(fleet)
+    }
+
     /// Uncordons the node, and requires it to be in sync within `timeout` and without a reaction of the controller.
     fn check_catch_up(
         &mut self,
@@ -76,8 +93,7 @@ impl Fleet {
         let (start, dropped_count) = (self.world.get_time(), self.world.get_coverage().dropped_replica_count);
         self.world.submit_uncordon(&[RETURNING_NODE]);
         loop {
-            let roles = self.world.list_member_roles(RETURNING_NODE);
-            let count = roles.iter().filter(|(_, role)| *role == Role::InSync).count();
+            let count = self.count_in_sync_replicas();
             let elapsed = self.world.get_time() - start;
             if count == self.volume_count {
                 println!("in sync after {elapsed:?}");
@@ -85,7 +101,11 @@ impl Fleet {
                 assert_eq!((coverage.failover_count, coverage.dropped_replica_count), (0, dropped_count));
                 return Ok(());
             }
-            assert!(elapsed < timeout, "{count} of {} replicas are in sync after {elapsed:?}", roles.len());
+            assert!(
+                elapsed < timeout,
+                "{count} of {} replicas are in sync after {elapsed:?}",
+                self.volume_count
+            );
             for _ in 0..5 {
                 prepare_step(self);
                 self.run_step(request_count)?;
@@ -128,4 +148,31 @@ fn catch_up_finishes_on_a_congested_network() -> Outcome {
     (0..NODE_COUNT).for_each(|node| fleet.world.set_egress_bandwidth(node, Some(300 << 10)));
     (0..300).try_for_each(|_| fleet.run_step(24))?;
     fleet.check_catch_up(seconds(16), 24, |_| {})
+}
+
+#[test]
+fn hosts_do_not_wait_for_a_returning_node_until_its_copies_end() -> Outcome {
+    let mut fleet = Fleet::start_long_catch_up()?;
+    assert_eq!(fleet.count_in_sync_replicas(), 0);
+    fleet.world.take_max_latency();
+    (0..4).for_each(|volume| fleet.world.submit_request(0, volume, Operation::Write, 0));
+    fleet.world.wait_for_idle_hosts()?;
+    fleet.world.check_no_error_within(ROUND_TRIP * 10)?;
+    fleet.world.check_recovery()
+}
+
+#[test]
+fn replica_of_a_copying_node_is_promoted_once_its_volume_needs_it() -> Outcome {
+    let mut fleet = Fleet::start_long_catch_up()?;
+    // Volume 1 has its target on node 2 and its other replica on node 3.
+    fleet.world.kill_node(3);
+    fleet.world.run_for(seconds(2))?;
+    let replicas = fleet.world.get_volume(1).unwrap().replicas;
+    assert!(
+        replicas.iter().any(|replica| replica.node == "node-0" && replica.role == Role::InSync),
+        "{replicas:?}"
+    );
+    assert!(fleet.count_in_sync_replicas() < 10);
+    fleet.world.start_node(3);
+    fleet.world.check_recovery()
 }

@@ -48,6 +48,7 @@ define_schema! {
         7 => Working { 1 => is_busy: bool, },
         8 => Busy,
         90 => WaitingForSpace,
+        250 => Copying { 1 => is_active: bool, },
         220 => SnapshotReleased(u64),
     }
 
