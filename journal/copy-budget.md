@@ -1,5 +1,7 @@
 # A budget that follows the hosts' p99
 
+[Copy rates](copy-rates.md) supersedes the results here. The controller is unchanged.
+
 **Problem.** The [earlier budget](background-budget.md) allowed a quarter more mean latency, and gave deferrable work a 48th of its smallest window. Balancing ran at 2 MB/s on a disk that could write 3,450. The new bound is that the hosts' write p99 rises by at most 2 ms or a half.
 
 ## The controller
@@ -37,7 +39,7 @@ All nodes shared that disk. fio wrote 1,610 MB/s to it in sequence, and in block
 
 Three runs of the first version (e28b73d7), with four such clusters on the machine at once, gave 69 to 80 MB/s for the catch-up, 109 to 209 for the rebuild, and 69 to 84 for balancing, which had been 2. The write p99 was 1.4 to 2.6 times the control's.
 
-[Alternating runs against 0.4.0](../docs/benchmarks.md#copy-rates) on four nodes show what changed. The catch-up is 1.8 times as fast at about the same p99, and balancing about 40 times as fast. **The rebuild is a quarter slower**, with a lower p99: the old budget was beyond the new bound too. Those runs compare whole releases, so they include the other changes to the data path. Two earlier pairs ran beside a build and are left out; in one of their controls the p99 was 2 s, for an unknown reason.
+Three alternating runs against 0.4.0 had four nodes on 4 Intel Xeon cores. The catch-up went from 70 to 83 MB/s to 128 to 154, the rebuild from 279 to 292 to 213 to 231, and balancing from 3 to 5 to 121 to 204. The catch-up is 1.8 times as fast at about the same p99, and balancing about 40 times as fast. **The rebuild is a quarter slower**, with a lower p99: the old budget was beyond the new bound too. Those runs compare whole releases, so they include the other changes to the data path. Two earlier pairs ran beside a build and are left out; in one of their controls the p99 was 2 s, for an unknown reason.
 
 One run of balancing on the 32 cores, with 8 GiB in 60 volumes, ended at once without a move. Its cause was not found, and it did not recur with less data.
 

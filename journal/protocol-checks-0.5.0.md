@@ -40,7 +40,7 @@ A later run used dfaa748b, seed 11 and both options, on a quieter machine. It ha
 `ok-to-stop` passed for the retired nodes from which a serving restore still fetched its blocks. That answer was harmless while such a volume
 was unavailable anyway, but now the stop would make it so. Rollouts already refused those nodes. It now reports `restore-in-progress` for
 every node of the volume. `the_retired_sources_of_a_serving_restore_are_ok_to_stop_only_after_its_end` fails without that. The
-bug was reproduced in the simulator only. `drain --retire` still calls such a node retired, because a retirement is never taken back.
+bug was reproduced in the simulator only. The node stays `retired`, because a retirement is never taken back, but `drain --retire` now waits with the same reason.
 
 ## Suspicions that were wrong
 
