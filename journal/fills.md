@@ -26,14 +26,15 @@ the rest of each back. The length doubles while scans find little data, so an em
 
 ## Measurements
 
-One run of the command line against a local cluster with three replicas, on tmpfs and four cores of a shared machine, with the development profile.
-**It does not show the goal of 400 MiB/s.**
+The command line ran three times against a local cluster of six nodes, on tmpfs. All processes shared four cores of a machine with a load average of 70.
+**A clone reached 206 MiB/s there, so this does not show the goal of 400.**
 
-| Operation | Time |
+| Operation, with three replicas | Median and range |
 |---|---|
-| Import of 1 GiB, for comparison | 7.9 s |
-| Clone of 1 GiB | 5.8 s |
-| Clone of a nearly empty TiB | 148 ms |
-| Revert without a changed block | 24 ms |
+| Import of 1 GiB, for comparison | 6.5 s (6.1 to 6.7) |
+| Clone of 1 GiB to three other nodes | 5.0 s (4.9 to 5.2) |
+| Clone of 1 GiB to its parent's nodes | 7.3 s (5.4 to 7.5) |
+| Clone of a TiB with 20 MiB of data | 122 ms (119 to 148) |
+| Revert without a changed block | 19 ms (18 to 28) |
 
-No process exceeded 95 MiB.
+No process exceeded 89 MiB.
