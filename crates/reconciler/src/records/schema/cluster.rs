@@ -1,6 +1,7 @@
 //! The cluster's record, and tombstones.
 
 use voldrain_schema::define_schema;
+use voldrain_types::control::stored_schemas::Revocations;
 use voldrain_types::{NodeId, RunId};
 
 define_schema! {
@@ -22,11 +23,6 @@ define_schema! {
         8 => history: StoreHistory,
         320 => quotas: Vec<QuotaEntry>,
         321 => revocations: Revocations,
-    }
-
-    message Revocations for voldrain_types::control::Revocations {
-        1 => revision: u64,
-        2 => subjects: Vec<String>,
     }
 
     entry QuotaEntry for (String, crate::Quota) {

@@ -4,7 +4,6 @@ mod cluster;
 mod disk;
 mod host;
 mod node;
-mod protection;
 mod rollout;
 mod volume;
 

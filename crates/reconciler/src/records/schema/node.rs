@@ -1,9 +1,7 @@
 //! A node's record.
 
 use voldrain_schema::define_schema;
-use voldrain_types::control;
-
-use super::disk::{NodeDisks, StorePosition};
+use voldrain_types::control::stored_schemas::{Endpoint, NodeDisks, StorePosition};
 
 define_schema! {
     message NodeRecord for crate::NodeRecord {
@@ -63,10 +61,5 @@ define_schema! {
         2 => reason: Option<String>,
         3 => created_at_ms: u64,
         320 => crashed_run: Option<u64>,
-    }
-
-    message Endpoint for control::Endpoint {
-        1 => address: String,
-        2 => port: u32,
     }
 }

@@ -26,6 +26,15 @@ use self::status::{Allocation, Report, VerifyResult};
 use self::update::Update;
 use crate::control;
 
+/// The schemas that the controller's store records embed. A change to one of them, or to a schema that it names,
+/// changes both the control stream and the store.
+pub mod stored_schemas {
+    pub use super::Revocations;
+    pub use super::disk::{NodeDisks, StorePosition};
+    pub use super::peer::Endpoint;
+    pub use super::volume::VolumeRecord;
+}
+
 define_schema! {
     oneof NodeMessage for control::NodeMessage {
         1 => Hello(Hello),

@@ -1,4 +1,4 @@
-//! A volume as nodes receive it.
+//! A volume as nodes receive it, and as the store holds it.
 
 use voldrain_schema::define_schema;
 
