@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use voldrain_types::health::LATE_DISK_LATENCY;
-use voldrain_types::{FailureReason, MemberHealth, NodeId, TargetPhase, Timestamp};
+use voldrain_types::{FailureReason, MemberHealth, NodeId, TargetPhase};
 
 use crate::failed_links::get_grace_extension;
 use crate::state::{ClusterState, Evidence, Volume};
@@ -22,8 +22,6 @@ const NODES_PER_FAULT: usize = 100;
 /// A degraded node costs a drop for each replica and a move for each target, and may have twice the mean of both.
 const REACTIONS_PER_REPLICA: usize = 3;
 const MIN_REACTION_COUNT: usize = 64;
-/// An empty budget is full again after this time.
-const REFILL_TIME: Duration = Duration::from_secs(60);
 /// The hold limit of a target on a quiet network.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// In an overloaded fleet, a disk is slow only if its requests reach this age, and it has a critical backlog or is late
@@ -33,26 +31,6 @@ const ALWAYS_LATE_PERCENT: u8 = 90;
 /// A volume that has found no room asks again after this time.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A token bucket, kept as the time at which it is full again.
-#[derive(Default)]
-pub(crate) struct ReactionBudget {
-    full_at: Timestamp,
-    /// The refill time of one reaction.
-    reaction_cost: Duration,
-}
-
-impl ReactionBudget {
-    pub fn is_exhausted(&self, now: Timestamp) -> bool {
-        self.full_at >= now + REFILL_TIME
-    }
-
-    /// Reactions that did not have to wait count too, but leave no debt.
-    pub fn charge_reactions(&mut self, now: Timestamp, count: u32) {
-        let full_at = self.full_at.max(now) + self.reaction_cost * count;
-        self.full_at = full_at.min(now + REFILL_TIME + self.reaction_cost);
-    }
-}
-
 /// Updates what the rule compares with, from the present fleet.
 pub fn update_fleet_limits(cluster: &mut ClusterState) {
     let (now, nodes) = (cluster.now, &cluster.nodes);
@@ -60,7 +38,7 @@ pub fn update_fleet_limits(cluster: &mut ClusterState) {
     let replica_count: usize = nodes.values().map(|node| node.index.volumes.len()).sum();
     let count_per_fault = REACTIONS_PER_REPLICA * replica_count / nodes.len().max(1);
     let reaction_count = (count_per_fault * nodes.len().div_ceil(NODES_PER_FAULT)).max(MIN_REACTION_COUNT);
-    cluster.reaction_budget.reaction_cost = REFILL_TIME / reaction_count as u32;
+    cluster.reaction_budget.set_capacity(reaction_count as u32);
 }
 
 /// Whether the wait of node `id` for a CPU, or an overload of the whole fleet, can cause `evidence`. In an overload the

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+pub(crate) use self::fences::is_volume_reference;
 pub use self::fences::{DeletionFence, DetachedHosts};
 pub use self::format::LoadError;
 pub use self::history::{ColdStart, SkippedRange, StoreHistory, StoreOrigin, StoreRecovery, Witnesses};

@@ -5,6 +5,7 @@ use voldrain_api::limits::check_limit;
 use voldrain_api::{ApiError, ErrorKind, limits};
 use voldrain_types::{BLOCK_SIZE, HostId, NodeId, VolumeId, check_name_characters};
 
+use crate::records::is_volume_reference;
 use crate::state::ClusterState;
 
 pub(crate) const HOST_DELETION_HINT: &str =
@@ -96,13 +97,6 @@ pub fn find_nodes(cluster: &ClusterState, names: &[String]) -> Result<Vec<NodeId
 pub fn find_host(cluster: &ClusterState, nqn: &str) -> Result<HostId, ApiError> {
     let id = cluster.index.host_names.get(nqn).copied();
     id.ok_or_else(|| ApiError::new(ErrorKind::NotFound, format!("host {} not found", quote_text(nqn))))
-}
-
-pub fn is_volume_reference(reference: &str, name: &str, uuid: uuid::Uuid) -> bool {
-    match reference.split_once('=') {
-        None => reference == name,
-        Some((other_name, other_uuid)) => other_name == name && other_uuid.parse() == Ok(uuid),
-    }
 }
 
 /// Like `find_volume`, but `reference` may also be a UUID, which no volume with that name can hide.

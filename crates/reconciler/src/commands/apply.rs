@@ -21,7 +21,6 @@ use super::writers::{check_writers, list_attached_nqns, set_shared};
 use super::{Accepted, PendingReply, Reply};
 use crate::RecordKey;
 use crate::StoredVolume;
-use crate::disks::views::list_disk_statuses;
 use crate::placement::{Location, Placement, Reservations, avoid_next_waves, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
 use crate::rollback::cold_start::{check_names_unused, check_volume_witnessed};
@@ -32,6 +31,7 @@ use crate::validation::{
     check_nodes_decided, check_schedulable, find_node, reject_argument, validate_host_nqn, validate_name,
     validate_size,
 };
+use crate::views::disks::list_disk_statuses;
 
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 

@@ -246,17 +246,6 @@ pub fn set_quota(
     )))
 }
 
-/// Without TLS there are no identities, and so nothing to warn of.
-pub fn describe_unowned_volumes(cluster: &ClusterState) -> Option<String> {
-    let count = cluster.index.unowned_volumes.len();
-    (count > 0 && cluster.leader_credentials.is_some() && cluster.check_feature(Feature::AccessControl).is_ok()).then(|| {
-        format!(
-            "volumes of an earlier release have no owner ({count} in all), so every `volumes` identity may change \
-             them; run `voldrain set owner IDENTITY --unowned`"
-        )
-    })
-}
-
 impl Reconciler {
     /// Returns each owner that has a volume or a quota.
     pub fn list_quotas(&self) -> Vec<api::Quota> {

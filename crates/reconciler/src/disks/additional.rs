@@ -22,7 +22,7 @@ const MAX_ERROR_BYTES: usize = 1024;
 const NODES_PER_REBUILD: usize = 100;
 
 /// Returns why the disk that `node` has found at `path` is refused.
-pub(super) fn check_found_disk(
+pub(crate) fn check_found_disk(
     cluster: &ClusterState,
     node: &Node,
     path: &str,
@@ -58,13 +58,13 @@ pub(super) fn check_found_disk(
 }
 
 /// Returns the entry with which the node serves, or is about to serve, from `disk`.
-pub(super) fn find_admitted_path<'a>(node: &'a Node, disk: &AdditionalDisk) -> Option<&'a FoundDisk> {
+pub(crate) fn find_admitted_path<'a>(node: &'a Node, disk: &AdditionalDisk) -> Option<&'a FoundDisk> {
     let mut found_disks = node.observed.found_disks.iter().flatten();
     found_disks.find(|found| found.claim.as_ref().is_some_and(|claim| disk.is_admitted(claim)))
 }
 
 /// Whether another disk of the node is in use at the path of `disk`, so that only its id names it.
-pub(super) fn is_displaced(node: &Node, disk: &AdditionalDisk) -> bool {
+pub(crate) fn is_displaced(node: &Node, disk: &AdditionalDisk) -> bool {
     let mut others = node.record.disks.additional.iter().filter(|other| other.get_key() != disk.get_key());
     others.any(|other| other.path == disk.path && find_admitted_path(node, other).is_some())
 }

@@ -8,7 +8,7 @@ use crate::NodeRecord;
 
 /// Why a disk is refused.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Mismatch {
+pub(crate) enum Mismatch {
     Empty,
     /// Another copy has been admitted since this one's generation, or this one was copied while in use.
     Cloned,

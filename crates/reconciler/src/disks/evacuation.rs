@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use voldrain_types::{DiskKey, Member, NodeId, Timestamp, VolumeId};
 
-use crate::drain::blockers::{BlockerCause, find_move_blocker};
+use crate::moves::blockers::{BlockerCause, find_move_blocker};
 use crate::moves::destinations::choose_stable_destination;
 use crate::moves::start_move;
 use crate::placement::{Placement, Reservations, find_best_node};

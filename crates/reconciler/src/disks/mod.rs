@@ -7,12 +7,11 @@
 //! A process that is refused keeps connecting, so the refusals need no record in the store.
 
 pub(crate) mod additional;
-mod claims;
+pub(crate) mod claims;
 mod commands;
 pub(crate) mod evacuation;
 pub(crate) mod loss;
 pub(crate) mod replacement;
-pub(crate) mod views;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,7 +33,7 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(3);
 /// How long an ephemeral disk may wait for its volumes to fail over before it is reported.
 const EPHEMERAL_REPORT_DELAY: Duration = Duration::from_secs(5);
 /// Bounds the warnings that name one refusal each.
-const MAX_WARNING_COUNT: usize = 20;
+pub(crate) const MAX_WARNING_COUNT: usize = 20;
 
 struct Refusal {
     /// The latest one, without its inventory.
@@ -266,12 +265,6 @@ impl DiskAdmission {
             warnings.push(format!(
                 "the disk of {names} is declared lost; start the node with an empty disk, or run `voldrain delete node`"
             ));
-        }
-        let mut additional =
-            cluster.iter_nodes().flat_map(|node| views::list_additional_disk_warnings(cluster, node));
-        warnings.extend(additional.by_ref().take(MAX_WARNING_COUNT));
-        if let count @ 1.. = additional.count() {
-            warnings.push(format!("{count} more disks need attention; see `voldrain get disks`"));
         }
         warnings
     }

@@ -1,39 +1,15 @@
 //! Finds what keeps each volume on a draining node. Views put these causes into words.
 
 use voldrain_api::VolumeHealth;
-use voldrain_types::{HostId, Member, MemberHealth, NodeId, Role, TargetPhase, VolumeId};
+use voldrain_types::{Member, MemberHealth, NodeId, Role, TargetPhase, VolumeId};
 
 use crate::disks::evacuation::find_disk_evacuation_blocker;
 use crate::lost_members::is_member_lost;
-use crate::moves::destinations::can_host_target;
+use crate::moves::blockers::{BlockerCause, build_copy_blocker, find_move_blocker};
 use crate::redundancy::is_ephemeral_disk_needed;
 use crate::replica_moves::can_move_replica_from;
 use crate::rollback::witnesses::describe_quorum_wait;
 use crate::state::{ClusterState, MoveStage, Node, Volume};
-
-/// Why a volume does not leave a draining node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum BlockerCause {
-    VolumeUnavailable,
-    NoDestination,
-    NoDeltaNode,
-    NoReplicaNode,
-    EphemeralDisk(NodeId),
-    HostHasNoPath {
-        host: HostId,
-        destination: NodeId,
-    },
-    DestinationNotPrepared(NodeId),
-    DestinationNotResponding(NodeId),
-    WaitingForResync(NodeId),
-    WaitingForCopy(NodeId),
-    /// A label or a fault of this node keeps one of the volume's replicas from catching up or moving.
-    WaitingForNode(NodeId),
-    /// The target does not move, because a comparison has found a mismatch.
-    ReplicasDiffer,
-    /// Nothing is in progress, and no other cause applies. The volume's own message says what it waits for.
-    Pending,
-}
 
 fn is_drain_pending(node: &Node, id: VolumeId) -> bool {
     node.index.pending_moves.contains(&id) || node.index.pending_retirements.contains(&id)
@@ -176,14 +152,6 @@ fn is_failing(cluster: &ClusterState, volume: &Volume, node: NodeId) -> bool {
     volume.observed.get_member_failures(node).count_failures(cluster.now) > 1
 }
 
-fn build_copy_blocker(volume: &Volume, member: &Member) -> BlockerCause {
-    match volume.is_unfinished(member) {
-        _ if volume.lacks_copy_source(member) => BlockerCause::Pending,
-        true => BlockerCause::WaitingForCopy(member.node),
-        false => BlockerCause::WaitingForResync(member.node),
-    }
-}
-
 /// The last resort for a volume that remains on `node`. Returns `None` only on evidence of progress.
 fn find_stall_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> Option<BlockerCause> {
     let record = volume.get_record();
@@ -215,38 +183,4 @@ fn find_stall_cause(cluster: &ClusterState, volume: &Volume, node: NodeId) -> Op
             || !cluster.can_write_planned_change();
         (!is_changing).then_some(BlockerCause::Pending)
     }
-}
-
-/// Returns why the most promising existing replica cannot take the target yet.
-pub fn find_move_blocker(
-    cluster: &ClusterState,
-    volume: &Volume,
-    is_excluded: impl Fn(NodeId) -> bool,
-) -> Option<BlockerCause> {
-    if volume.stored.mismatched_block_count > 0 {
-        return Some(BlockerCause::ReplicasDiffer);
-    }
-    let record = volume.get_record();
-    let is_candidate = |member: &&Member| {
-        member.is_full()
-            && member.node != record.target_node
-            && !is_excluded(member.node)
-            && cluster.nodes[&member.node].may_become_schedulable()
-            && !volume.has_storage_failed(member)
-    };
-    let candidates = record.members.iter().filter(is_candidate);
-    let Some(member) = candidates
-        .max_by_key(|member| (can_host_target(cluster, volume, member), member.role == Role::Syncing))
-    else {
-        let delta = record.members.iter().find(|member| member.is_backfilling() && !is_excluded(member.node));
-        return delta.map(|member| BlockerCause::WaitingForCopy(member.node));
-    };
-    Some(if can_host_target(cluster, volume, member) {
-        let host = cluster.find_host_without_path(volume, record.target_node, member.node)?;
-        BlockerCause::HostHasNoPath { host, destination: member.node }
-    } else if member.role == Role::InSync || !cluster.nodes[&member.node].is_healthy() {
-        BlockerCause::DestinationNotResponding(member.node)
-    } else {
-        build_copy_blocker(volume, member)
-    })
 }

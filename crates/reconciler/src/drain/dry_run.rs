@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use voldrain_api::VolumeHealth;
 use voldrain_types::{Member, MemberKind, NodeId, Role, VolumeId};
 
-use super::blockers::{BlockerCause, find_move_blocker};
 use crate::membership::can_backfill;
+use crate::moves::blockers::{BlockerCause, find_move_blocker};
 use crate::moves::destinations::{list_destinations, select_prompt_destinations};
 use crate::moves::planning::plan_destinations;
 use crate::placement::{Reservations, build_placement, find_best_node};

@@ -5,8 +5,8 @@ use voldrain_types::{FailureReason, Member, MemberHealth, MemberKind, Role, Volu
 use super::decision::Change;
 use super::standing_deltas::{add_standing_delta, release_standing_deltas};
 use crate::disks::evacuation::{find_other_disk, is_relocating};
-use crate::failover::is_member_down_or_stuck;
 use crate::placement::{Reservations, place_member};
+use crate::redundancy::is_member_down_or_stuck;
 use crate::state::{ClusterState, PlacementFailure, Priority};
 
 /// Bounds the chain of replaced deltas.

@@ -42,6 +42,13 @@ pub struct DeletionFence {
 impl DeletionFence {
     /// `reference` is `NAME` or `NAME=UUID`.
     pub(crate) fn has_reference(&self, reference: &str) -> bool {
-        crate::validation::is_volume_reference(reference, &self.name, self.uuid)
+        is_volume_reference(reference, &self.name, self.uuid)
+    }
+}
+
+pub(crate) fn is_volume_reference(reference: &str, name: &str, uuid: Uuid) -> bool {
+    match reference.split_once('=') {
+        None => reference == name,
+        Some((other_name, other_uuid)) => other_name == name && other_uuid.parse() == Ok(uuid),
     }
 }

@@ -3,7 +3,7 @@
 use voldrain_api::HoldReason;
 use voldrain_types::{NodeId, VolumeId};
 
-use crate::drain::blockers::BlockerCause;
+use crate::moves::blockers::BlockerCause;
 use crate::state::ClusterState;
 
 const MAX_NAMED_VOLUME_COUNT: usize = 3;

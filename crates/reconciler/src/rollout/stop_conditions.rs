@@ -8,9 +8,8 @@ use voldrain_types::{Member, MemberKind, NodeId, Role};
 use super::timers::NodeCondition;
 use super::{Availability, Pass, reject_action, window};
 use crate::certificates::{describe_expired_node, describe_rejoin_risk};
-use crate::failover::is_member_down_or_stuck;
 use crate::placement::{Reservations, build_placement};
-use crate::redundancy::is_retirement_final;
+use crate::redundancy::{is_member_down_or_stuck, is_retirement_final};
 use crate::state::{ClusterState, Volume};
 use crate::{RolloutRecord, RolloutStep};
 

@@ -9,8 +9,9 @@ use super::remedies::{
     describe_last_resort, describe_remedies, describe_unconfirmed_volume, describe_unproven_replicas,
     is_absent, list_lossless_remedies,
 };
-use crate::drain::blockers::{BlockerCause, iter_blocker_causes};
+use crate::drain::blockers::iter_blocker_causes;
 use crate::drain::dry_run::is_serving_restore;
+use crate::moves::blockers::BlockerCause;
 use crate::redundancy::is_retirement_final;
 use crate::rollback::cold_start::describe_cold_start_wait;
 use crate::rollback::describe_unheard_nodes;

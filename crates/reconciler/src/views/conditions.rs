@@ -5,8 +5,8 @@ use voldrain_api::{ApiError, Blocker, Condition, ErrorKind, NodeState, VolumeHea
 
 use super::blockers::{build_blocker, describe_volume, iter_blockers};
 use super::{is_volume_ready, is_volume_serving};
-use crate::drain::blockers::BlockerCause;
 use crate::fills::{describe_fill, find_fill_error};
+use crate::moves::blockers::BlockerCause;
 use crate::state::{ClusterState, MoveState, Node, Volume};
 use crate::validation::{find_node, find_nodes, find_volume};
 use crate::{DeletionFence, Reconciler, RecordKey};

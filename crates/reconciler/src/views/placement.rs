@@ -7,8 +7,8 @@ use voldrain_api as api;
 use voldrain_types::{DiskKey, Member, NodeId, Role};
 
 use super::blockers::describe_retire_labels;
+use super::disks::list_disk_statuses;
 use crate::Reconciler;
-use crate::disks::views::list_disk_statuses;
 use crate::membership::iter_path_holders;
 use crate::placement::{get_placeable_bytes, get_placeable_disk_bytes};
 use crate::replica_moves::background::{is_background_work_suspended, iter_awaited_nodes};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use voldrain_api::RolloutState;
-use voldrain_types::{FEATURE_LEVEL, NodeId};
+use voldrain_types::{FEATURE_LEVEL, Feature, NodeId};
 
 use crate::state::{ClusterState, Node};
 use crate::{Reconciler, RolloutEntry, RolloutRecord, RolloutStep};
@@ -95,6 +95,17 @@ pub(super) fn describe_unconverted_volumes(cluster: &ClusterState) -> Option<Str
         format!(
             "run `voldrain verify --all` before you upgrade the nodes: volumes of release 0.2.0 or earlier have never \
              been verified ({count} in all), and each read of their blocks uses every replica until those are rewritten"
+        )
+    })
+}
+
+/// Without TLS there are no identities, and so nothing to warn of.
+pub(super) fn describe_unowned_volumes(cluster: &ClusterState) -> Option<String> {
+    let count = cluster.index.unowned_volumes.len();
+    (count > 0 && cluster.leader_credentials.is_some() && cluster.check_feature(Feature::AccessControl).is_ok()).then(|| {
+        format!(
+            "volumes of an earlier release have no owner ({count} in all), so every `volumes` identity may change \
+             them; run `voldrain set owner IDENTITY --unowned`"
         )
     })
 }

@@ -4,12 +4,14 @@ use voldrain_api::{self as api, DiskState};
 use voldrain_types::control::DiskHealth;
 use voldrain_types::{AdditionalDisk, DiskKey, FoundDisk, MAX_ADDITIONAL_DISK_COUNT};
 
-use super::additional::{check_found_disk, find_admitted_path, is_displaced};
-use super::claims::Mismatch;
-use crate::drain::blockers::{BlockerCause, iter_blocker_causes};
+use super::blockers::build_blocker;
+use crate::disks::MAX_WARNING_COUNT;
+use crate::disks::additional::{check_found_disk, find_admitted_path, is_displaced};
+use crate::disks::claims::Mismatch;
+use crate::drain::blockers::iter_blocker_causes;
+use crate::moves::blockers::BlockerCause;
 use crate::placement::get_placeable_disk_bytes;
 use crate::state::{ClusterState, Node, get_disk_name};
-use crate::views::blockers::build_blocker;
 
 const HUNG_MESSAGE: &str = "hangs, so it gets no new work";
 
@@ -145,7 +147,16 @@ fn describe_found_disk(cluster: &ClusterState, node: &Node, found: &FoundDisk) -
     }
 }
 
-pub fn list_additional_disk_warnings(cluster: &ClusterState, node: &Node) -> Vec<String> {
+pub(super) fn list_additional_disk_warnings(cluster: &ClusterState) -> Vec<String> {
+    let mut remaining = cluster.iter_nodes().flat_map(|node| list_node_disk_warnings(cluster, node));
+    let mut warnings = Vec::from_iter(remaining.by_ref().take(MAX_WARNING_COUNT));
+    if let count @ 1.. = remaining.count() {
+        warnings.push(format!("{count} more disks need attention; see `voldrain get disks`"));
+    }
+    warnings
+}
+
+fn list_node_disk_warnings(cluster: &ClusterState, node: &Node) -> Vec<String> {
     let mut warnings = Vec::new();
     if node.observed.found_disks.iter().flatten().next().is_some() || !node.record.disks.additional.is_empty()
     {
