@@ -129,6 +129,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Kubernetes](kubernetes.md)
 - [A growth waits for every node](two-phase-growth.md)
 - [Import and export as a temporary host](import-export.md)
+- [Which low-level code comes from crates](plumbing.md)
 
 ## Security
 
