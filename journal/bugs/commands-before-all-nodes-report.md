@@ -18,4 +18,4 @@ host is deleted, and no wait for that node succeeds.
 **Cost.** After a restore, one absent node blocks new volumes and hosts until it returns or is given up.
 
 **Test.** `unknown_name_is_neither_created_nor_deleted_until_every_node_has_reported`, `unconfirmed_volume_is_deleted_only_by_force` and
-`unheard_node_is_neither_drained_nor_evacuated` in the reconciler's scenarios.
+`unreported_node_is_neither_drained_nor_evacuated` in the reconciler's scenarios.

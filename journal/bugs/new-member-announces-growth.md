@@ -10,4 +10,4 @@
 
 **Cost.** A single-replica volume's growth takes up to two more commits, like any other.
 
-**Tests.** `growth_is_withheld_until_the_lease_of_an_unheard_former_member_has_ended` and `growth_of_a_single_replica_is_withheld_by_a_member_that_joins_before_the_target_has_it`.
+**Tests.** `growth_is_withheld_until_the_lease_of_an_unreported_former_member_has_ended` and `growth_of_a_single_replica_is_withheld_by_a_member_that_joins_before_the_target_has_it`.

@@ -12,4 +12,4 @@ The hook of an unlisted node now stays while any listed one is `unconfirmed`.
 
 **Cost.** The machine of an absent node stays until it reports, or until `replace node` gives it up.
 
-**Test.** `unheard_node_is_neither_drained_nor_evacuated` checks `Node::may_hold_replicas`, which all three call. The rig's `outdated_backup` has the unlisted node.
+**Test.** `unreported_node_is_neither_drained_nor_evacuated` checks `Node::may_hold_replicas`, which all three call. The rig's `outdated_backup` has the unlisted node.

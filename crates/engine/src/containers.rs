@@ -346,7 +346,7 @@ impl Containers {
                 match file.allocate(self.get_byte_range(&extents)) {
                     Ok(()) => {}
                     Err(error) if !is_disk_full(&error) => return Err(error),
-                    Err(_) if extents.len() == 1 => self.give_up_free_blocks(file, allocator, extents)?,
+                    Err(_) if extents.len() == 1 => self.punch_free_blocks(file, allocator, extents)?,
                     Err(_) => {
                         let middle = extents.start.midpoint(extents.end);
                         ranges.extend([middle..extents.end, extents.start..middle]);
@@ -363,7 +363,7 @@ impl Containers {
     }
 
     /// Punches the free blocks of one extent. A full XFS also refuses to allocate a range that has its space.
-    fn give_up_free_blocks(
+    fn punch_free_blocks(
         &self,
         file: &FileHandle,
         allocator: &mut Allocator,

@@ -72,7 +72,8 @@ pub(crate) fn find_fill_error(cluster: &ClusterState, volume: &Volume) -> Option
     let record = volume.get_record();
     let find_clone_failure = |source: &CloneSource| {
         let Some(parent) = find_parent(cluster, source) else {
-            return (!cluster.record.history.has_unheard_nodes()).then_some("its source volume was deleted");
+            return (!cluster.record.history.has_unreported_nodes())
+                .then_some("its source volume was deleted");
         };
         let is_gone = source.position.is_some()
             && parent.observed.snapshots.is_some()
@@ -190,7 +191,7 @@ fn reconcile_pins(cluster: &mut ClusterState, id: VolumeId) {
     }
     let current = &volume.get_record().snapshot_use;
     // A node that has not reported since a rollback may have the only record of a clone.
-    if cluster.record.history.has_unheard_nodes() {
+    if cluster.record.history.has_unreported_nodes() {
         snapshots.extend(&current.pinned_snapshots);
     }
     if !snapshots.iter().eq(&current.pinned_snapshots) || !nodes.iter().eq(&current.clone_nodes) {

@@ -97,11 +97,11 @@ impl CloneConflict {
         // A node that has missed the conflict may hold a clone's association. Any eviction keeps the conflict open for it.
         let was_reported = std::mem::replace(&mut self.is_reported, is_reported) && record.is_contested;
         if was_reported && !is_reported && evicted_nodes.is_empty() {
-            let is_unheard = |id: &NodeId| {
+            let is_unreported = |id: &NodeId| {
                 !self.association_ages.contains_key(id)
                     && cluster.nodes.get(id).is_some_and(|node| !node.is_reachable())
             };
-            evicted_nodes.extend(cluster.publisher.list_path_nodes(host).into_iter().filter(is_unheard));
+            evicted_nodes.extend(cluster.publisher.list_path_nodes(host).into_iter().filter(is_unreported));
         }
         self.has_agent |= statuses.values().any(|status| status.declared_initiator.is_some());
         // Only a node with an association notices a clone, so without one the end of the reports proves nothing.

@@ -116,7 +116,7 @@ impl Reconciler {
             let outages = self.cluster.take_finished_outages();
             self.rollouts.record_outages(&self.cluster, outages);
             // An outdated rollout would remove the label of a node that is about to lose power.
-            let is_current = !self.cluster.record.history.has_unheard_nodes();
+            let is_current = !self.cluster.record.history.has_unreported_nodes();
             for id in self.rollouts.take_dirty_rollouts(&self.cluster).into_iter().filter(|_| is_current) {
                 let actions = self.start_rollout_pass(id).advance(id);
                 self.apply_rollout_actions(actions);

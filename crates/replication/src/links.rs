@@ -187,7 +187,7 @@ impl Links {
     }
 
     /// Schedules the opening of the live links in `keys`, and returns the live links to close.
-    pub fn set_standing_links(&mut self, now: Timestamp, keys: &FxHashSet<LinkKey>) -> Vec<LinkKey> {
+    pub fn set_persistent_links(&mut self, now: Timestamp, keys: &FxHashSet<LinkKey>) -> Vec<LinkKey> {
         for key in keys {
             self.add_link(*key, now);
         }
@@ -492,7 +492,7 @@ mod tests {
             };
             links.peers.insert(key.node, peer);
         }
-        links.set_standing_links(Timestamp::ZERO, &keys);
+        links.set_persistent_links(Timestamp::ZERO, &keys);
         let counts = Vec::from_iter((1..=10).map(|second| {
             links.handle_tick(Duration::from_secs(second), |_, _| false, &mut outputs);
             outputs.drain(..).count()

@@ -24,7 +24,7 @@ impl WarmUp {
 
     /// Call it after each pass, because it also records the progress.
     pub fn should_hold_requests(&mut self, now: Timestamp, reconciler: &Reconciler) -> bool {
-        let unreported_count = reconciler.count_unreported_nodes();
+        let unreported_count = reconciler.count_awaited_reports();
         if unreported_count < self.unreported_count || reconciler.has_delayed_snapshots() {
             (self.unreported_count, self.progress_time) = (unreported_count, now);
         }

@@ -6,7 +6,7 @@ use voldrain_api::{ApiError, DiskAction, ErrorKind, RevocationRequest, RolloutAc
 
 use super::Command;
 use crate::rollback::cold_start::{check_no_hidden_records, check_volume_witnessed};
-use crate::rollback::{RollbackRecovery, describe_unheard_nodes};
+use crate::rollback::{RollbackRecovery, describe_unreported_nodes};
 use crate::state::ClusterState;
 use crate::validation::{find_node, find_snapshot_volume, find_volume};
 use crate::views::plans::check_nodes_collected;
@@ -27,21 +27,21 @@ pub fn check_host_confirmed(cluster: &ClusterState, nqn: &str) -> Result<(), Api
         }
         None => "may have a record that is not known yet",
     };
-    check_all_nodes_heard(cluster)
+    check_all_nodes_reported(cluster)
         .map_err(|error| ApiError::new(error.kind, format!("host {nqn} {cause}: {error}")))
 }
 
-fn check_all_nodes_heard(cluster: &ClusterState) -> Result<(), ApiError> {
-    if !cluster.record.history.has_unheard_nodes() {
+fn check_all_nodes_reported(cluster: &ClusterState) -> Result<(), ApiError> {
+    if !cluster.record.history.has_unreported_nodes() {
         return Ok(());
     }
     let message =
-        describe_unheard_nodes(cluster).unwrap_or_else(|| "nodes are still reporting; try again".into());
+        describe_unreported_nodes(cluster).unwrap_or_else(|| "nodes are still reporting; try again".into());
     Err(ApiError::new(ErrorKind::Unavailable, message))
 }
 
 fn check_name_known(cluster: &ClusterState, is_known: bool) -> Result<(), ApiError> {
-    if is_known { Ok(()) } else { check_all_nodes_heard(cluster) }
+    if is_known { Ok(()) } else { check_all_nodes_reported(cluster) }
 }
 
 pub fn check_volume_confirmed(cluster: &ClusterState, name: &str) -> Result<(), ApiError> {
@@ -100,7 +100,7 @@ pub fn check_records_confirmed(
         | Command::SetQuota(_)
         | Command::RevokeCertificate(RevocationRequest { undo: true, .. })
         // A volume that the store lacks may be attached to the host.
-        | Command::DeleteHost { .. } => check_all_nodes_heard(cluster),
+        | Command::DeleteHost { .. } => check_all_nodes_reported(cluster),
         Command::Apply(request) => {
             request.volumes.iter().try_for_each(|spec| check_volume_confirmed(cluster, &spec.name))
         }
@@ -129,17 +129,17 @@ pub fn check_records_confirmed(
         Command::UpdateDisk { node, request } if request.action == DiskAction::Evacuate => {
             check_name_known(cluster, find_node(cluster, node).is_ok_and(|id| cluster.nodes[&id].has_reported()))
         }
-        // `DiskLoss` and `delete_orphan` refuse what an unheard node may need.
+        // `DiskLoss` and `delete_orphan` refuse what an unreported node may need.
         Command::ReplaceNode { .. } | Command::UpdateDisk { .. } | Command::DeleteOrphan { .. } => Ok(()),
-        // Their changes get newer versions than any lost history has, and their waits include the unheard nodes.
+        // Their changes get newer versions than any lost history has, and their waits include the unreported nodes.
         Command::Cordon(_)
         | Command::Uncordon(_)
         | Command::Drain(_)
         | Command::Evacuate(_)
         | Command::SetBackground(_) => Ok(()),
-        // The unheard node may be the stolen one.
+        // The unreported node may be the stolen one.
         Command::RevokeCertificate(_) => Ok(()),
-        // No rollout advances while a node is unheard, and nothing moves an unconfirmed volume.
+        // No rollout advances while a node is unreported, and nothing moves an unconfirmed volume.
         Command::UpdateRollout { .. } | Command::Rebalance(_) | Command::RebalanceReplicas(_) => Ok(()),
     }
 }

@@ -13,7 +13,7 @@ use crate::redundancy::is_retirement_final;
 use crate::rollback::cold_start::end_cold_start;
 use crate::rollback::confirmation::{add_orphans, adopt_orphans, assume_store_current, collect_orphans};
 use crate::rollback::witnesses::reset_witnesses;
-use crate::rollback::{Rollback, RollbackRecovery, describe_unheard_nodes};
+use crate::rollback::{Rollback, RollbackRecovery, describe_unreported_nodes};
 use crate::state::{ClusterState, Priority, Volume};
 use crate::validation::{find_node, find_volume, reject_argument};
 use crate::views::remedies::describe_rollback;
@@ -170,13 +170,13 @@ pub fn recover_store(
     }
     if request.accept_rollback {
         let is_new = cluster.record.history.is_suspected
-            || !cluster.record.history.has_unheard_nodes() && cluster.index.unconfirmed_volumes.is_empty();
+            || !cluster.record.history.has_unreported_nodes() && cluster.index.unconfirmed_volumes.is_empty();
         return Ok(is_new.then(|| Rollback {
             evidence: format!("{actor} has declared it a backup"),
             highest_seen: None,
         }));
     }
-    if !cluster.record.history.has_unheard_nodes() && reset_witnesses(cluster) {
+    if !cluster.record.history.has_unreported_nodes() && reset_witnesses(cluster) {
         let message = "members are promoted without the nodes that are offline or cannot save".to_owned();
         cluster.log_event("store-assumed-current", Some(actor), None, None, message);
     }
@@ -188,7 +188,8 @@ pub fn recover_store(
             return Ok(None);
         }
     }
-    let Some(description) = describe_rollback(cluster, recovery).or_else(|| describe_unheard_nodes(cluster))
+    let Some(description) =
+        describe_rollback(cluster, recovery).or_else(|| describe_unreported_nodes(cluster))
     else {
         return Ok(None);
     };

@@ -124,7 +124,7 @@ impl SnapshotCommands {
         let volume = &cluster.volumes[&id];
         volume.stored.is_kept_for_snapshots
             && volume.has_served()
-            && !cluster.record.history.has_unheard_nodes()
+            && !cluster.record.history.has_unreported_nodes()
             && self.pending.values().all(|pending| pending.volume != id)
             && self.check_no_snapshots(cluster, &volume.get_record().name).is_ok()
     }

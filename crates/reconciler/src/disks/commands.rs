@@ -75,7 +75,7 @@ impl DiskAdmission {
                 {
                     check_disk_unused(cluster, id, Some(key))?;
                 }
-                self.give_up_disk(cluster, Some(actor), id, &disk, request.accept_data_loss)
+                self.abandon_disk(cluster, Some(actor), id, &disk, request.accept_data_loss)
             }
             (DiskAction::Replace, Some(disk)) => {
                 self.replace_disk(cluster, Some(actor), id, &disk, request.accept_data_loss)
@@ -83,7 +83,7 @@ impl DiskAdmission {
         }
     }
 
-    fn give_up_disk(
+    fn abandon_disk(
         &self,
         cluster: &mut ClusterState,
         actor: Option<&str>,
@@ -166,7 +166,7 @@ impl DiskAdmission {
             _ => return refuse(ErrorKind::Conflict, &format!("the disk there {mismatch}; erase it first")),
         }
         if claim.id != disk.identity.id {
-            self.give_up_disk(cluster, actor, id, disk, accepts_data_loss)?;
+            self.abandon_disk(cluster, actor, id, disk, accepts_data_loss)?;
         }
         reset_positions(cluster, id, DiskKey::Additional(claim.id), &claim, accepts_data_loss);
         cluster.update_node(id, |record| {

@@ -46,7 +46,7 @@ impl DiskLoss {
             |member: &&Member| member.role.is_required() && cluster.is_unverified_successor(volume, member);
         let may_be_outdated = || {
             cluster.may_lack_records_of_other_nodes(self.node)
-                || cluster.may_have_continued_alone(volume) && !cluster.nodes[&self.node].has_reported()
+                || cluster.may_have_single_copy_writes(volume) && !cluster.nodes[&self.node].has_reported()
         };
         // Such a replica has acknowledged nothing since the copy was started.
         let incomplete_replicas = &cluster.nodes[&self.node].observed.incomplete_replicas;

@@ -133,8 +133,8 @@ pub struct StoreRecovery {
     /// A node has seen a lost revision, so the store was not merely moved.
     pub is_proven: bool,
     /// No leader has heard from every node since, so a volume that the store lacks may still be adopted.
-    pub has_unheard_nodes: bool,
-    /// An operator has given up the disk of an unheard node, so any other may hold the last copy of a write.
+    pub has_unreported_nodes: bool,
+    /// An operator has given up the disk of an unreported node, so any other may hold the last copy of a write.
     pub has_abandoned_node: bool,
     /// The lost history had another `StoreHistory::record_tag_key` or none, so records are adopted without a valid tag.
     pub trusts_nodes: bool,
@@ -168,7 +168,7 @@ impl StoreHistory {
 
     /// A known restore whose recovery has not ended remains one.
     pub fn mark_suspected(&mut self) {
-        self.is_suspected |= !self.is_restored && !self.has_unheard_nodes();
+        self.is_suspected |= !self.is_restored && !self.has_unreported_nodes();
         self.is_restored = true;
     }
 
@@ -180,8 +180,8 @@ impl StoreHistory {
     }
 
     /// Whether a node that has not reported since a rollback may know a newer version of any record.
-    pub(crate) fn has_unheard_nodes(&self) -> bool {
-        self.recovery.is_some_and(|recovery| recovery.has_unheard_nodes)
+    pub(crate) fn has_unreported_nodes(&self) -> bool {
+        self.recovery.is_some_and(|recovery| recovery.has_unreported_nodes)
     }
 
     /// Returns a bound on the epochs, disk generations and replacement numbers of all lost histories.

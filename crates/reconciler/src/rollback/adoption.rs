@@ -165,8 +165,8 @@ fn adopt_node(cluster: &mut ClusterState, mut reported: NodeRecord) -> Option<No
             + (last % MAX_CONTROLLER_ID).max(min % MAX_CONTROLLER_ID);
         cluster.insert_node(reported);
         let observed = cluster.observe_node(id);
-        observed.is_retirement_deferred = recovery.has_unheard_nodes;
-        observed.is_drain_deferred = recovery.has_unheard_nodes;
+        observed.is_retirement_deferred = recovery.has_unreported_nodes;
+        observed.is_drain_deferred = recovery.has_unreported_nodes;
     }
     None
 }

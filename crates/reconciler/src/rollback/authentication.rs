@@ -24,7 +24,7 @@ pub(super) fn are_tags_optional(cluster: &ClusterState) -> bool {
     let recovery = cluster.record.history.recovery;
     cluster.record.common_feature_level < Feature::RecordTags.get_level()
         || cluster.nodes.len() <= 1
-        || recovery.is_some_and(|recovery| recovery.has_unheard_nodes && recovery.trusts_nodes)
+        || recovery.is_some_and(|recovery| recovery.has_unreported_nodes && recovery.trusts_nodes)
 }
 
 impl InventoryAuthenticator {
@@ -55,7 +55,7 @@ impl InventoryAuthenticator {
             cluster.log_event("records-refused", None, node, None, message.clone());
         }
         match &mut cluster.record.history.recovery {
-            Some(recovery) if recovery.has_unheard_nodes && self.unauthenticated_nodes.len() > 1 => {
+            Some(recovery) if recovery.has_unreported_nodes && self.unauthenticated_nodes.len() > 1 => {
                 recovery.trusts_nodes = true;
                 self.unauthenticated_nodes.clear();
                 cluster.writes.request_confirmation();

@@ -82,7 +82,7 @@ pub fn advance_cold_start(cluster: &mut ClusterState, measurements: &FleetMeasur
     let may_wait = pending_nodes.clone().any(may_reveal_rollback)
         && (pending_nodes.any(|node| has_active_member(cluster, node))
             || next.has_restarted_members() && next.may_hide_quorum(true)
-            || cluster.volumes.is_empty() && may_hide_names(cluster, &next));
+            || cluster.volumes.is_empty() && may_have_name_conflict(cluster, &next));
     if !may_wait {
         end_cold_start(cluster);
     } else if next != *previous {
@@ -135,7 +135,9 @@ pub fn describe_missing_witnesses(cluster: &ClusterState, volume: &Volume) -> St
         return description;
     }
     let declaration = match Vec::from_iter(iter_silent_nodes(cluster))[..] {
-        [id] if !cluster.may_lack_records_of_other_nodes(id) && !cluster.may_have_continued_alone(volume) => {
+        [id] if !cluster.may_lack_records_of_other_nodes(id)
+            && !cluster.may_have_single_copy_writes(volume) =>
+        {
             format!("run `voldrain replace node {}` if its disk is lost, ", cluster.get_node_name(id))
         }
         _ => String::new(),
@@ -149,7 +151,7 @@ pub fn describe_missing_witnesses(cluster: &ClusterState, volume: &Volume) -> St
 
 /// Whether the absent nodes may be the only ones that have saved a new name. If one node is a quorum, that would follow
 /// from any dead node, so it then also takes a possible power loss.
-fn may_hide_names(cluster: &ClusterState, cold_start: &ColdStart) -> bool {
+fn may_have_name_conflict(cluster: &ClusterState, cold_start: &ColdStart) -> bool {
     // A node without a replica may have joined since the start.
     let is_counted = |node: &Node| {
         node.has_reported()
@@ -164,7 +166,7 @@ fn may_hide_names(cluster: &ClusterState, cold_start: &ColdStart) -> bool {
 }
 
 fn describe_hidden_records(cluster: &ClusterState) -> Option<String> {
-    let is_refused = may_hide_names(cluster, cluster.record.history.cold_start.as_ref()?)
+    let is_refused = may_have_name_conflict(cluster, cluster.record.history.cold_start.as_ref()?)
         && iter_silent_nodes(cluster).next().is_some();
     is_refused.then(|| {
         format!(

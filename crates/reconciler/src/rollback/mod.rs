@@ -200,7 +200,7 @@ impl RollbackRecovery {
             recovery.is_proven |= has_seen_lost_revision;
         }
         let needs_inventory = has_seen_lost_revision
-            || cluster.record.history.has_unheard_nodes()
+            || cluster.record.history.has_unreported_nodes()
             || !cluster.index.unconfirmed_volumes.is_empty();
         let is_repeated = matches!(&self.phase, Phase::Collecting(wait) if wait.names.contains(&hello.name));
         let mut superseded_nodes = Vec::new();
@@ -289,7 +289,7 @@ impl RollbackRecovery {
         let is_unconfirmed = |id: &VolumeId| cluster.is_unconfirmed(*id);
         self.is_collecting()
             || self.is_listening() && !node.has_reported()
-            || is_unheard(cluster, node)
+            || is_unreported(cluster, node)
             || !cluster.index.unconfirmed_volumes.is_empty()
                 && (!node.has_reported() || node.index.volumes.iter().any(is_unconfirmed))
     }
@@ -319,17 +319,17 @@ pub fn detect_by_epoch(
     })
 }
 
-fn is_unheard(cluster: &ClusterState, node: &Node) -> bool {
-    cluster.record.history.has_unheard_nodes() && !is_disk_known(node)
+fn is_unreported(cluster: &ClusterState, node: &Node) -> bool {
+    cluster.record.history.has_unreported_nodes() && !is_disk_known(node)
 }
 
 /// Returns the nodes that may know newer records, and have not reported since the rollback.
-pub fn iter_unheard_nodes(cluster: &ClusterState) -> impl Iterator<Item = NodeId> {
-    cluster.iter_nodes().filter(|node| is_unheard(cluster, node)).map(|node| node.record.id)
+pub fn iter_unreported_nodes(cluster: &ClusterState) -> impl Iterator<Item = NodeId> {
+    cluster.iter_nodes().filter(|node| is_unreported(cluster, node)).map(|node| node.record.id)
 }
 
-pub fn describe_unheard_nodes(cluster: &ClusterState) -> Option<String> {
-    let nodes = Vec::from_iter(iter_unheard_nodes(cluster));
+pub fn describe_unreported_nodes(cluster: &ClusterState) -> Option<String> {
+    let nodes = Vec::from_iter(iter_unreported_nodes(cluster));
     (!nodes.is_empty()).then(|| {
         format!(
             "no node is retired and some commands are refused, because records that the control store lacks may be \
@@ -361,21 +361,21 @@ pub fn describe_unknown_disks(cluster: &ClusterState, nodes: &[NodeId]) -> Strin
 
 fn end_recovery(cluster: &mut ClusterState) {
     let history = &mut cluster.record.history;
-    if let Some(recovery) = history.recovery.as_mut().filter(|recovery| recovery.has_unheard_nodes) {
-        (recovery.has_unheard_nodes, history.is_suspected) = (false, false);
+    if let Some(recovery) = history.recovery.as_mut().filter(|recovery| recovery.has_unreported_nodes) {
+        (recovery.has_unreported_nodes, history.is_suspected) = (false, false);
         witnesses::replace_deleted_witnesses(cluster);
         cluster.writes.request_confirmation();
         defer_retirements(cluster, false);
     }
 }
 
-/// Defers every retirement if the leader `is_listening` or a node is unheard, and otherwise none.
+/// Defers every retirement if the leader `is_listening` or a node is unreported, and otherwise none.
 fn defer_retirements(cluster: &mut ClusterState, is_listening: bool) {
-    let has_unheard_nodes = cluster.record.history.has_unheard_nodes();
+    let has_unreported_nodes = cluster.record.history.has_unreported_nodes();
     for id in cluster.index.node_ids.clone() {
         let observed = cluster.observe_node(id);
-        observed.is_retirement_deferred = is_listening || has_unheard_nodes;
-        observed.is_drain_deferred = has_unheard_nodes;
+        observed.is_retirement_deferred = is_listening || has_unreported_nodes;
+        observed.is_drain_deferred = has_unreported_nodes;
         cluster.work.changed_nodes.insert(id);
     }
 }
@@ -411,14 +411,14 @@ fn record_recovery(cluster: &mut ClusterState, highest_seen: Option<u64>) {
         range.may_diverge &= latest_change.is_some_and(|revision| revision > range.last);
     }
     let previous = record.history.recovery;
-    let unfinished = previous.filter(|recovery| recovery.has_unheard_nodes);
+    let unfinished = previous.filter(|recovery| recovery.has_unreported_nodes);
     record.history.is_suspected &= std::mem::take(&mut record.history.is_restored);
     record.history.recovery = Some(StoreRecovery {
         first_revision: record.revision,
         last_node: previous.map_or(record.last_node, |recovery| recovery.last_node),
         last_host: previous.map_or(record.last_host, |recovery| recovery.last_host),
         is_proven: highest_seen.is_some() || unfinished.is_some_and(|recovery| recovery.is_proven),
-        has_unheard_nodes: true,
+        has_unreported_nodes: true,
         has_abandoned_node: unfinished.is_some_and(|recovery| recovery.has_abandoned_node),
         trusts_nodes,
     });

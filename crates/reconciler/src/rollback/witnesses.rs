@@ -105,7 +105,7 @@ fn has_abandoned_quorum(cluster: &ClusterState) -> bool {
 pub fn describe_deletion_risk(cluster: &ClusterState, id: NodeId) -> Option<String> {
     // `--assume-current` is refused during a recovery, and a warning names it afterwards.
     let is_refused = !cluster.volumes.is_empty()
-        && !cluster.record.history.has_unheard_nodes()
+        && !cluster.record.history.has_unreported_nodes()
         && lacks_quorum(cluster, |node| node.record.id != id);
     is_refused.then(|| {
         format!(
@@ -128,7 +128,7 @@ pub fn replace_deleted_witnesses(cluster: &mut ClusterState) {
 fn describe_missing_witnesses(cluster: &ClusterState) -> Option<String> {
     let mut missing = list_missing_witnesses(cluster)?;
     // `--assume-current` would also end the wait of a recovery.
-    let remedy = match cluster.record.history.has_unheard_nodes() {
+    let remedy = match cluster.record.history.has_unreported_nodes() {
         true => "end the recovery of the store with `voldrain replace node` for each disk that is lost",
         false => OVERRIDE_REMEDY,
     };
@@ -150,7 +150,7 @@ pub fn describe_quorum_wait(cluster: &ClusterState, volume: &Volume) -> Option<S
 /// Returns why a new name or namespace identifier would leave no evidence on a quorum. A recovery has its own guards.
 pub fn describe_unwitnessed_names(cluster: &ClusterState) -> Option<String> {
     let cause =
-        describe_missing_witnesses(cluster).filter(|_| !cluster.record.history.has_unheard_nodes())?;
+        describe_missing_witnesses(cluster).filter(|_| !cluster.record.history.has_unreported_nodes())?;
     Some(format!("no volume is created or attached: {cause}"))
 }
 
@@ -158,7 +158,7 @@ pub fn describe_missing_quorum(cluster: &ClusterState) -> Option<String> {
     let subject = match cluster.witness_progress.waiting_volumes.iter().find_map(|id| cluster.volumes.get(id))
     {
         Some(volume) => format!("volumes such as {} wait", volume.get_record().name),
-        None if has_abandoned_quorum(cluster) && !cluster.record.history.has_unheard_nodes() => {
+        None if has_abandoned_quorum(cluster) && !cluster.record.history.has_unreported_nodes() => {
             "the next failure of a node can stall its volumes".to_owned()
         }
         None => return describe_unwitnessed_names(cluster),

@@ -161,7 +161,7 @@ impl Pass<'_> {
                 && entry.wave == rollout.wave
                 && !rollout.settings.daemon_only
                 && !rollout.is_runner_missing()
-                && !gate::is_node_excused(node)
+                && !gate::is_node_out_of_service(node)
         };
         node.record.is_shutdown_requested
             && !rollout.is_aborting

@@ -163,7 +163,7 @@ impl Gate<'_> {
         });
         restarted
             .filter_map(|entry| self.cluster.nodes.get(&entry.node))
-            .filter(|node| !is_node_excused(node))
+            .filter(|node| !is_node_out_of_service(node))
     }
 
     /// The one finding that also keeps the commands of a retired wave from starting: the patch may not boot.
@@ -210,7 +210,8 @@ impl Gate<'_> {
             let explained = record.members.iter().filter(|member| {
                 member.role == Role::InSync
                     || (member.is_full()
-                        && (is_exempt(member.node) || is_node_excused(&self.cluster.nodes[&member.node])))
+                        && (is_exempt(member.node)
+                            || is_node_out_of_service(&self.cluster.nodes[&member.node])))
             });
             volume.health == VolumeHealth::Unavailable
                 || (volume.health == VolumeHealth::Degraded
@@ -300,7 +301,7 @@ impl Gate<'_> {
 }
 
 /// Whether an operator has taken `node` out of service. A SIGTERM also cordons it, but may have any cause.
-pub(super) fn is_node_excused(node: &Node) -> bool {
+pub(super) fn is_node_out_of_service(node: &Node) -> bool {
     let record = &node.record;
     !record.cordon_labels.is_empty() || !record.drain_labels.is_empty() || record.is_evacuating
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use voldrain_api::{HoldReason, RolloutState};
 use voldrain_types::{NodeId, VolumeId};
 
-use super::gate::{Gate, is_node_down, is_node_excused};
+use super::gate::{Gate, is_node_down, is_node_out_of_service};
 use super::hold::{Hold, VolumeCause};
 use super::measurements::FleetMeasurements;
 use super::stop_conditions::find_volume_for_delta;
@@ -39,7 +39,8 @@ fn describe_foreign_label(node: &Node, label: &str) -> Option<String> {
 
 /// Names the nodes that are about to report or to be declared offline, unless an operator knows about them.
 pub(crate) fn describe_undecided_nodes(cluster: &ClusterState) -> Option<String> {
-    let undecided = cluster.nodes.values().filter(|node| node.is_undecided() && !is_node_excused(node));
+    let undecided =
+        cluster.nodes.values().filter(|node| node.is_undecided() && !is_node_out_of_service(node));
     let names = cluster.abbreviate_node_names(undecided.map(|node| node.record.id));
     (!names.is_empty()).then(|| format!("these nodes have yet to report: {names}"))
 }

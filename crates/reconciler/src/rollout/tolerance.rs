@@ -7,7 +7,7 @@ use std::time::Duration;
 use voldrain_types::NodeId;
 
 use super::Pass;
-use super::gate::{Gate, describe_node_fault, is_node_excused};
+use super::gate::{Gate, describe_node_fault, is_node_out_of_service};
 use super::timers::NodeCondition;
 use crate::state::Node;
 use crate::{RolloutEntry, RolloutRecord, RolloutStep};
@@ -34,7 +34,7 @@ impl Gate<'_> {
     fn list_unhealthy_nodes(&self, rollout: &RolloutRecord) -> BTreeSet<NodeId> {
         let faulty = self.cluster.nodes.values().filter(|node| {
             is_running(node)
-                && !is_node_excused(node)
+                && !is_node_out_of_service(node)
                 && !rollout.baseline.unhealthy_nodes.contains(&node.record.id)
                 && describe_node_fault(node).is_some()
         });

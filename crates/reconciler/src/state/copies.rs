@@ -107,7 +107,7 @@ impl ClusterState {
 
     /// Whether the node's inventory may have records that a rollback has removed from the store.
     fn has_unread_inventory(&self, node: &Node) -> bool {
-        self.record.history.has_unheard_nodes() && !node.has_reported() && !node.record.disks.is_lost()
+        self.record.history.has_unreported_nodes() && !node.has_reported() && !node.record.disks.is_lost()
     }
 
     /// Whether, after a cold start, an absent node may have writes that the volume's other members lack.
@@ -142,7 +142,7 @@ impl ClusterState {
     }
 
     /// Whether a lost history may have continued `volume` on one node.
-    pub fn may_have_continued_alone(&self, volume: &Volume) -> bool {
+    pub fn may_have_single_copy_writes(&self, volume: &Volume) -> bool {
         volume.stored.get_lowest_min_copies() == 1
             || self.record.history.cold_start.as_ref().is_some_and(|cold_start| cold_start.quorum_size <= 1)
     }
@@ -152,7 +152,7 @@ impl ClusterState {
         let history = &self.record.history;
         let is_silent =
             |other: &NodeId| *other != id && self.nodes.get(other).is_some_and(|node| !node.has_reported());
-        history.recovery.is_some_and(|recovery| recovery.has_unheard_nodes && recovery.has_abandoned_node)
+        history.recovery.is_some_and(|recovery| recovery.has_unreported_nodes && recovery.has_abandoned_node)
             || history.cold_start.as_ref().is_some_and(|cold_start| {
                 !cold_start.abandoned_nodes.is_empty() || cold_start.pending_nodes.keys().any(is_silent)
             })

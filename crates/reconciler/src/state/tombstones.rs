@@ -84,9 +84,9 @@ impl ClusterState {
     }
 
     /// Returns the version that a deletion must exceed. Members that have all missed a deletion confirm the record, so
-    /// the epoch which follows does not override a tombstone that an unheard node may hold.
+    /// the epoch which follows does not override a tombstone that an unreported node may hold.
     pub fn get_existence_revision(&self, volume: &StoredVolume) -> StoreRevision {
-        let presumed = volume.presumed_revision.filter(|_| self.record.history.has_unheard_nodes());
+        let presumed = volume.presumed_revision.filter(|_| self.record.history.has_unreported_nodes());
         presumed.unwrap_or(volume.record.revision)
     }
 
@@ -186,7 +186,7 @@ impl ClusterState {
     pub fn merge_tombstones(&mut self) {
         let Tombstones { records, count_after_merge, .. } = &self.tombstones;
         if records.len() < UNMERGED_TOMBSTONE_COUNT.max(*count_after_merge) + MERGE_BATCH_SIZE
-            || self.record.history.has_unheard_nodes()
+            || self.record.history.has_unreported_nodes()
         {
             return;
         }

@@ -53,7 +53,7 @@ impl ClusterState {
         let (history, mut record) = (&self.record.history, self.nodes[&id].record.clone());
         let version = get_version(&mut record);
         // An old disk can report a lost history even after every node has been heard.
-        if history.has_unheard_nodes() || history.is_before_recovery(*version) {
+        if history.has_unreported_nodes() || history.is_before_recovery(*version) {
             *version = self.record.revision.next();
             self.replace_node(record);
         }
@@ -140,7 +140,7 @@ impl ClusterState {
         let (history, record) = (&self.record.history, &self.hosts[&id].record);
         // Nodes save the version without the secret, so a restore discards a secret whose version is outdated.
         let is_repeated = record.secret == secret
-            && !history.has_unheard_nodes()
+            && !history.has_unreported_nodes()
             && !history.is_before_recovery(record.secret_revision);
         let revision = if is_repeated { record.secret_revision } else { self.record.revision.next() };
         self.update_host(id, Priority::Command, |record| record.set_secret(secret, revision));
@@ -333,7 +333,7 @@ impl ClusterState {
         let has_changed = self.rollouts.get(&rollout.id) != Some(&rollout);
         if has_changed {
             // A record that may be outdated must not override the one that a node may still report.
-            if !self.record.history.has_unheard_nodes() || rollout.is_finished() {
+            if !self.record.history.has_unreported_nodes() || rollout.is_finished() {
                 rollout.revision = self.record.revision.next();
             }
             self.replace_rollout(rollout);

@@ -14,7 +14,7 @@ use crate::drain::dry_run::is_serving_restore;
 use crate::moves::blockers::BlockerCause;
 use crate::redundancy::is_retirement_final;
 use crate::rollback::cold_start::describe_cold_start_wait;
-use crate::rollback::describe_unheard_nodes;
+use crate::rollback::describe_unreported_nodes;
 use crate::rollback::witnesses::describe_quorum_wait;
 use crate::state::{ClusterState, Node, Volume};
 
@@ -45,11 +45,11 @@ pub fn build_restore_blocker(volume: &Volume, node_names: &str) -> Blocker {
     }
 }
 
-/// Returns the blocker of a drain that waits for records which only unheard nodes may have. Any volume can be in those.
+/// Returns the blocker of a drain that waits for records which only unreported nodes may have. Any volume can be in those.
 pub fn find_recovery_blocker(cluster: &ClusterState, node: &Node) -> Option<Blocker> {
     let is_deferred =
         node.observed.is_drain_deferred && (node.is_retiring() || node.is_draining() && !node.has_reported());
-    let message = is_deferred.then(|| describe_unheard_nodes(cluster))??;
+    let message = is_deferred.then(|| describe_unreported_nodes(cluster))??;
     Some(Blocker { volume: "*".into(), reason: "unreported-nodes".into(), message })
 }
 

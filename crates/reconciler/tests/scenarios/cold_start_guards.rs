@@ -75,7 +75,7 @@ fn no_host_is_created_or_deleted_and_no_name_is_reported_absent() {
 fn volume_changes_as_soon_as_all_nodes_have_reported() {
     let mut model = create_cluster(3);
     model.start_cold_controller(&[]);
-    model.wait_until("all nodes report", |model| model.core.count_unreported_nodes() == 0);
+    model.wait_until("all nodes report", |model| model.core.count_awaited_reports() == 0);
     model.execute(build_growth(2 * VOLUME_SIZE)).unwrap();
 }
 

@@ -98,7 +98,7 @@ fn growth_of_a_single_replica_is_withheld_by_a_member_that_joins_before_the_targ
 }
 
 #[test]
-fn growth_waits_for_an_unheard_member_while_the_others_report_the_former_size() {
+fn growth_waits_for_an_unreported_member_while_the_others_report_the_former_size() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
     model.change_node(2, |node| node.is_cut_off = true);
@@ -138,7 +138,7 @@ fn no_node_may_report_the_former_size_beside_the_new_one_whenever_a_member_is_cu
 }
 
 #[test]
-fn growth_waits_for_an_unheard_former_member_until_it_is_deleted() {
+fn growth_waits_for_an_unreported_former_member_until_it_is_deleted() {
     let mut model = Model::new(3, 3);
     model.create_volume(&[0, 1, 2]);
     model.change_node(2, |node| node.is_cut_off = true);

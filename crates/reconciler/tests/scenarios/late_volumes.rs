@@ -22,7 +22,7 @@ fn create_volume_after_backup(is_node_new: bool) -> (Model, Store) {
     (model, backup)
 }
 
-fn give_up_node(model: &mut Model) {
+fn abandon_node(model: &mut Model) {
     let request = api::ReplaceNodeRequest { accept_data_loss: true, powered_off: true };
     model.execute(Command::ReplaceNode { node: get_name(4), request }).unwrap();
     model.run_for(SETTLE_TIME);
@@ -45,13 +45,13 @@ fn volume_is_adopted_whenever_its_node_returns() {
             model.restart_with_verdict(mark_history);
             model.run_for(SETTLE_TIME);
             if is_given_up {
-                give_up_node(&mut model);
+                abandon_node(&mut model);
             }
             model.restart_controller();
             model.start_node(4);
             model.run_for(SETTLE_TIME);
             if is_given_up {
-                give_up_node(&mut model);
+                abandon_node(&mut model);
             }
             assert_volume_serves(&model);
         }

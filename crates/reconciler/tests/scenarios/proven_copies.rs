@@ -117,7 +117,7 @@ fn node_with_the_last_copy_is_not_deleted_while_its_disk_is_refused() {
 }
 
 #[test]
-fn unheard_node_is_given_up_after_a_restore_only_with_consent() {
+fn unreported_node_is_given_up_after_a_restore_only_with_consent() {
     let mut model = Model::new(5, 5);
     model.add_disk(4);
     let backup = model.store.clone();

@@ -426,7 +426,7 @@ fn command_that_only_one_node_has_saved_is_not_confirmed() {
 }
 
 #[test]
-fn unheard_node_is_neither_drained_nor_evacuated() {
+fn unreported_node_is_neither_drained_nor_evacuated() {
     let mut model = Model::new(4, 4);
     let backup = model.store.clone();
     create_volume_known_only_to(&mut model, 3);

@@ -10,7 +10,7 @@ use voldrain_types::{ReplicaId, Role};
 
 use crate::model::{Model, build_disk};
 use crate::operator::*;
-use crate::store_rollback::{delete_unheard_node, has_warning, wait_for_recovery};
+use crate::store_rollback::{delete_unreported_node, has_warning, wait_for_recovery};
 
 pub type Store = BTreeMap<RecordKey, Vec<u8>>;
 
@@ -452,7 +452,7 @@ fn orphan_on_a_retired_node_is_adopted_as_stale() {
     let backup = model.store.clone();
     lose_store(&mut model, Some(&backup));
     // Without this member the volume waits for every node, and then adopts the orphans.
-    delete_unheard_node(&mut model, 2);
+    delete_unreported_node(&mut model, 2);
     let orphan = UnassignedReplica {
         disk: Default::default(),
         volume,

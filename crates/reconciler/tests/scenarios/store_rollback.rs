@@ -24,7 +24,7 @@ pub fn wait_for_recovery(model: &mut Model) {
 }
 
 /// Deletes a node that has not reported since a restore, which needs consent to the loss of data.
-pub fn delete_unheard_node(model: &mut Model, index: usize) {
+pub fn delete_unreported_node(model: &mut Model, index: usize) {
     let (node, request) =
         (get_name(index), api::ReplaceNodeRequest { accept_data_loss: true, powered_off: true });
     let removal = Command::RemoveNode { node: node.clone(), force: true };
@@ -155,7 +155,7 @@ fn recover_with_dead_node(dead_node: usize) -> Model {
 fn forced_removal_of_the_dead_node_ends_the_wait_for_all_nodes() {
     for dead_node in [0, 4] {
         let mut model = recover_with_dead_node(dead_node);
-        delete_unheard_node(&mut model, dead_node);
+        delete_unreported_node(&mut model, dead_node);
         model.wait_until_healthy();
     }
 }
@@ -175,7 +175,7 @@ fn volume_whose_member_was_removed_waits_for_all_nodes() {
     [0, 4].into_iter().for_each(|index| model.kill_node(index));
     model.restore_store(&backup);
     model.run_for(Duration::from_secs(10));
-    delete_unheard_node(&mut model, 0);
+    delete_unreported_node(&mut model, 0);
     model.restart_controller();
     model.run_for(Duration::from_secs(10));
     assert_message_contains(&model, "may be on node-4;");
@@ -416,7 +416,7 @@ fn no_node_is_retired_before_every_node_has_reported_to_one_leader() {
     model.run_for(Duration::from_secs(10));
     assert_eq!(model.get_node(3).state, NodeState::Drained);
     assert!(has_warning(&model, "may be known to node-4;"));
-    delete_unheard_node(&mut model, 4);
+    delete_unreported_node(&mut model, 4);
     model.wait_for_state(&[3], NodeState::Retired);
 }
 

@@ -300,15 +300,15 @@ fn loss_of_most_witnesses_is_reported_before_a_volume_waits() {
     assert!(model.has_dropped_nodes_0_and_1() && !has_warning(&model, REMEDY));
 }
 
-/// Cuts off all of nine nodes but 2 and 3, and calls `give_up_nodes`. If the volume then continues, rolls the store back
+/// Cuts off all of nine nodes but 2 and 3, and calls `abandon_nodes`. If the volume then continues, rolls the store back
 /// while those two are absent, and lets the others return.
-fn check_rollback_beside_abandoned_witnesses(give_up_nodes: impl Fn(&mut Model)) {
+fn check_rollback_beside_abandoned_witnesses(abandon_nodes: impl Fn(&mut Model)) {
     let mut model = create_settled_cluster(9);
     let (backup, epoch) = (model.store.clone(), model.get_volume().epoch);
     let cut_off_nodes = Vec::from_iter((0..2).chain(4..9));
     kill_nodes(&mut model, cut_off_nodes.clone());
     model.run_for(Duration::from_secs(40));
-    give_up_nodes(&mut model);
+    abandon_nodes(&mut model);
     model.run_for(LONG_TIME);
     if model.get_volume().ready {
         model.restart_on_store(backup, &[], &cut_off_nodes);
@@ -472,7 +472,7 @@ fn rollback_to_the_middle_of_the_upgrade_waits_for_the_last_node() {
 }
 
 #[test]
-fn rollback_to_before_the_upgrade_waits_for_a_member_that_may_have_continued_alone() {
+fn rollback_to_before_the_upgrade_waits_for_a_member_that_may_have_single_copy_writes() {
     let mut model = Model::new(6, 6);
     model.create_volume(&[2, 0, 1]);
     let (backup, epoch) = (convert_to_release_0_3_0(&model.store, 0), model.get_volume().epoch);

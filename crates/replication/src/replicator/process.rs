@@ -255,7 +255,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.send_store_positions();
         self.apply_link_timeouts();
         if std::mem::take(&mut self.are_links_outdated) {
-            self.update_standing_links();
+            self.update_persistent_links();
         }
     }
 
@@ -331,13 +331,13 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
     }
 
     /// Keeps a live link to exactly the shards that share a volume with this one or renew its lease.
-    fn update_standing_links(&mut self) {
+    fn update_persistent_links(&mut self) {
         let links = &self.context.links;
         let keys = (self.shared_volumes.iter())
             .flat_map(|(node, volumes)| volumes.iter().map(|id| links.get_key(*node, *id, LinkClass::Live)))
             .chain(self.lease_links.iter().copied())
             .collect();
-        for key in self.context.links.set_standing_links(self.context.now, &keys) {
+        for key in self.context.links.set_persistent_links(self.context.now, &keys) {
             self.close_link(key);
         }
     }

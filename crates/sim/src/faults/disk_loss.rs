@@ -33,7 +33,7 @@ impl World {
     }
 
     /// Runs `voldrain replace node --accept-data-loss` until it succeeds.
-    pub fn give_up_disk(&mut self, index: usize) -> Result<(), Failure> {
+    pub fn abandon_disk(&mut self, index: usize) -> Result<(), Failure> {
         self.replace_offline_node(index, true)
     }
 

@@ -323,7 +323,7 @@ fn mount_latest_disk_after_image() -> Result<World, Failure> {
 #[test]
 fn latest_disk_that_is_accepted_with_data_loss_after_an_image_has_every_write() -> Outcome {
     let mut world = mount_latest_disk_after_image()?;
-    world.give_up_disk(0)?;
+    world.abandon_disk(0)?;
     read_blocks(&mut world)?;
     world.check_no_lost_write()
 }

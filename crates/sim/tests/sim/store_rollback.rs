@@ -75,7 +75,7 @@ fn volume_with_a_restarted_member_waits_until_each_node_has_reported_or_is_decla
             start_nodes(world, 1..6);
             check_stall(world, 1, Operation::Read)?;
             assert_message_contains(world, "may be on node-0;");
-            world.give_up_disk(0)?;
+            world.abandon_disk(0)?;
             wait_until_ready(world)?;
             world.erase_disk(0);
             Ok(())
@@ -297,7 +297,7 @@ fn deletion_of_a_node_does_not_let_the_target_of_an_unconfirmed_record_serve_old
         world.restore_store(Detected);
         world.heal_network();
         world.run_for(seconds(40))?;
-        world.give_up_disk(2)?;
+        world.abandon_disk(2)?;
         world.force_delete_node(2)?;
         check_stall(world, 1, Operation::Read)?;
         world.erase_disk(2);

@@ -76,7 +76,7 @@ fn convert_history(cluster: &v1::ClusterRecord) -> StoreHistory {
         witnesses: None,
         record_tag_key: Default::default(),
         recovery: has_started.then_some(StoreRecovery {
-            has_unheard_nodes: true,
+            has_unreported_nodes: true,
             first_revision,
             last_node,
             last_host,

@@ -99,7 +99,7 @@ define_schema! {
         2 => last_node: u32,
         3 => last_host: u32,
         4 => is_proven: bool,
-        5 => has_unheard_nodes: bool,
+        5 => has_unreported_nodes: bool,
         120 => has_abandoned_node: bool,
         260 => trusts_nodes: bool,
     }
