@@ -71,7 +71,7 @@ has_backup() {
 # Needs the embedded store.
 check_store() {
     local node=${STORAGE_NODES[0]} request
-    request=$(run_voldrain create volume kept --size 8MiB -o json | jq '{volume_id: (if type == "array" then .[0] else . end | "kept=\(.uuid)")}')
+    request=$(run_voldrain create volume kept --size 8MiB --owner volumes/voldrain-csi -o json | jq '{volume_id: (if type == "array" then .[0] else . end | "kept=\(.uuid)")}')
 
     log_step "the machine with the store is not deleted"
     kubectl annotate node system voldrain.io/evacuate=true >/dev/null

@@ -190,7 +190,7 @@ check_reinstallation() {
 
     log_step "a detachment from a node covers its former machines"
     host_nqn=$(kubectl get csinode guest-2 -o 'jsonpath={.spec.drivers[0].nodeID}')
-    run_voldrain create volume former --size 8MiB >/dev/null
+    run_voldrain create volume former --size 8MiB --owner volumes/voldrain-csi >/dev/null
     run_voldrain attach former --host "${host_nqn%:*}:$(openssl rand -hex 16)" >/dev/null
     request=$(run_voldrain get volumes former -o json | jq --arg node_id "$host_nqn" '{volume_id: "former=\(.[0].uuid)", $node_id}')
     wait_until call_driver_with ControllerUnpublishVolume "$request"
