@@ -2,12 +2,11 @@
 //!
 //! Its replicas stay, so this costs one switchover for each target and copies nothing. See journal/demotion.md.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use voldrain_types::NodeId;
 use voldrain_types::quorum::has_spare_member;
-use voldrain_types::{NodeId, Timestamp};
 
 use super::destinations::list_destinations;
 use crate::state::{ClusterState, Volume};
@@ -19,13 +18,6 @@ const MIN_STALL_COUNT: usize = 6;
 const MEDIAN_FACTOR: usize = 4;
 /// At most one node in this many, rounded up, has the verdict, because the others take its targets.
 const NODES_PER_VERDICT: usize = 10;
-
-#[derive(Default)]
-pub(crate) struct StallHistory {
-    /// When each late heartbeat within `STALL_WINDOW` arrived.
-    pub times: VecDeque<Timestamp>,
-    is_repeated: bool,
-}
 
 pub fn is_stalling(cluster: &ClusterState, id: NodeId) -> bool {
     cluster.nodes[&id].observed.stalls.is_repeated
