@@ -15,6 +15,7 @@ mod log_holes;
 mod maintenance;
 mod overrides;
 mod placement;
+mod rearrangement;
 mod restore;
 mod rollout;
 mod serving_restore;
@@ -70,6 +71,8 @@ pub enum Procedure {
     DeposedLeader,
     ClonesAndReverts,
     DrainBesideStalls,
+    CommitLog,
+    Relocation,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
@@ -78,7 +81,9 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
     let procedure = match procedure {
         DiskReplacement if !has_second_disks => StoreRestore,
         DeposedLeader if fixture.cluster.etcd_members.is_empty() => DeposedTarget,
-        LaggingReplica | ClonesAndReverts | DrainBesideStalls if !fixture.is_upgraded() => Acknowledgements,
+        LaggingReplica | ClonesAndReverts | DrainBesideStalls | Relocation if !fixture.is_upgraded() => {
+            Acknowledgements
+        }
         _ => procedure,
     };
     // A balancing of an earlier episode would move the replicas that a procedure places on certain nodes.
@@ -100,6 +105,8 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         ServingRestore => serving_restore::check_serving_restore(fixture, rng).await,
         ClonesAndReverts => fills::check_clones_and_reverts(fixture, rng).await,
         DrainBesideStalls => demotion::check_drain_beside_stalls(fixture, rng).await,
+        CommitLog => rearrangement::check_commit_log(fixture, rng).await,
+        Relocation => rearrangement::check_relocation(fixture, rng).await,
         DeposedLeader => leadership::check_deposed_leader(fixture, rng).await,
         LaggingReplica => demotion::check_lagging_replica(fixture, rng).await,
         LogHoles => log_holes::check_log_holes(fixture, rng).await,
