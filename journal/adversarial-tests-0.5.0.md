@@ -26,6 +26,11 @@ The runs used builds of the `dev` profile, on four cores of an overloaded machin
 | The same | 12 retirements beside a node that stalls for 65 to 98% of the time | Each took under 1 s |
 | Delayed promotions of a returning node | The audit across the upgrade, with 10 crashes just after a catch-up began | No violation in 42 delays. The volumes were too small to reach the limit of 30 s |
 | Slow disks and waits for a CPU | Slow and hung disks, loss, overload and throttling across the upgrade | Nodes of both releases got their verdicts |
+| Blocks that move back after a snapshot's deletion | `relocation` on ext4 with io_uring: 41 faults, with 20 disks losing power | No violation. About 4,650 versions were at two addresses afterwards, which is the only evidence of the moves |
+| A commit log that overtakes other writes | `commit-log`: 1,558 commits beside unaligned writes, with 25 faults | No violation. No counter shows that a write overtook another |
+
+The 26 audit runs whose reports were kept had 321 faults and 63 million requests, without a lost write or a wrong read. Four ended with a violation: the snapshot's repair, the run in which no shard moved,
+`store-restore` before its change, and a pause of 7.8 s under overload without demotion. The report of the pause of 5.6 s with demotion was overwritten.
 
 ## The reproductions of earlier bugs
 
