@@ -8,6 +8,7 @@ mod event_log;
 mod handle;
 mod keyring;
 mod measurement;
+mod request_gate;
 mod secret_cipher;
 mod self_check;
 mod warm_up;
@@ -35,6 +36,7 @@ pub use self::handle::{EXPIRED_LEASE_MESSAGE, LeaderHandle, NodeEvent, NodeSende
 use self::handle::{ReplySender, Request};
 use self::keyring::Keyring;
 pub use self::measurement::list_own_hosts;
+use self::request_gate::{Admission, RequestGate, refuse_request};
 pub use self::self_check::{ResignationLimits, wait_for_own_fault};
 use self::warm_up::WarmUp;
 use crate::Config;
@@ -52,8 +54,6 @@ const NODE_EVENT_QUEUE_LENGTH: usize = 4096;
 /// Bounds the snapshots that are in memory when all nodes join at once.
 const MAX_JOINING_NODE_COUNT: usize = 128;
 const REQUEST_QUEUE_LENGTH: usize = 1024;
-/// The queued requests are refused if no pass has handled any for this long. It exceeds the longest warm-up.
-const REQUEST_QUEUE_TIMEOUT: Duration = Duration::from_secs(12);
 const NODE_EVENT_TIME_PER_PASS: Duration = Duration::from_millis(10);
 const CREDENTIALS_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIME_PER_PASS: Duration = Duration::from_millis(1);
@@ -227,7 +227,7 @@ impl Leader {
     pub async fn run(mut self, mut stop: oneshot::Receiver<()>) -> Result<(), StoreError> {
         let mut warm_up = Some(WarmUp::new());
         let (mut request, mut is_measured) = (None, false);
-        let mut requests_handled_at = Instant::now();
+        let mut request_gate = RequestGate::default();
         let mut recording = JoinSet::from_iter([self.reports.clone().record_measurements()]);
         recording.spawn(self.history.clone().save_periodically());
         loop {
@@ -264,12 +264,11 @@ impl Leader {
                 !warm_up.should_hold_requests(self.get_timestamp(), &self.state.reconciler) && is_measured
             });
             // Requests wait until every volume reflects the known failures.
-            if warm_up.is_none() && !self.state.reconciler.has_unfinished_work() {
-                self.handle_requests(request.take());
-                requests_handled_at = pass_start_time;
-            } else if requests_handled_at.elapsed() >= REQUEST_QUEUE_TIMEOUT {
-                self.refuse_requests(request.take());
-                requests_handled_at = pass_start_time;
+            let is_ready = warm_up.is_none() && !self.state.reconciler.has_unfinished_work();
+            match request_gate.decide_admission(self.get_timestamp(), is_ready) {
+                Admission::Handle => self.handle_requests(request.take()),
+                Admission::Hold => {}
+                Admission::Refuse => self.refuse_requests(request.take()),
             }
             self.state.pass_times.record(pass_start_time.elapsed());
         }
@@ -338,17 +337,9 @@ impl Leader {
     }
 
     fn refuse_requests(&mut self, mut first_request: Option<Request>) {
-        let build_busy_error = || {
-            let message = format!(
-                "the leader has been busy with failed or joining nodes for {REQUEST_QUEUE_TIMEOUT:?}, and has not started the request"
-            );
-            ApiError::new(ErrorKind::Unavailable, message)
-        };
         while let Some(request) = first_request.take().or_else(|| self.requests.try_recv().ok()) {
-            match request {
-                Request::Measurements(measurements) => self.state.reconciler.set_measurements(measurements),
-                Request::Read(read) => read(Err(build_busy_error())),
-                Request::Command { reply_sender, .. } => _ = reply_sender.send(Err(build_busy_error())),
+            if let Some(measurements) = refuse_request(request) {
+                self.state.reconciler.set_measurements(measurements);
             }
         }
     }

@@ -82,12 +82,19 @@ pub(super) async fn connect_links(node: Rc<Node>, mut requests: mpsc::UnboundedR
     while let Some(request) = requests.recv().await {
         spawn_local(connect_link(node.clone(), request));
         if node.credentials.is_some() {
-            let deadline = Instant::now() + MIN_HANDSHAKE_INTERVAL;
-            sleep_until(deadline).await;
-            let lateness = deadline.elapsed().saturating_sub(TIMER_RESOLUTION);
-            sleep_until(deadline + (lateness * LATENESS_FACTOR).min(MAX_HANDSHAKE_INTERVAL)).await;
+            pause_after_handshake_start().await;
         }
     }
+}
+
+async fn pause_after_handshake_start() {
+    let deadline = Instant::now() + MIN_HANDSHAKE_INTERVAL;
+    sleep_until(deadline).await;
+    sleep_until(deadline + get_handshake_pause(deadline.elapsed())).await;
+}
+
+fn get_handshake_pause(timer_lateness: Duration) -> Duration {
+    (timer_lateness.saturating_sub(TIMER_RESOLUTION) * LATENESS_FACTOR).min(MAX_HANDSHAKE_INTERVAL)
 }
 
 pub(super) async fn connect_link(node: Rc<Node>, request: ConnectRequest) {
@@ -290,5 +297,18 @@ mod tests {
     fn node_without_a_snapshot_refuses_links() {
         let view = ClusterView { cluster: Some(HELLO.cluster), ..Default::default() };
         assert!(check_hello(&view, 2, &HELLO, None).unwrap_err().to_string().contains("controller"));
+    }
+
+    #[test]
+    fn handshake_pause_is_zero_on_an_idle_thread_and_bounded_on_a_busy_one() {
+        let pauses = [2, 12, 5000].map(|lateness_ms| get_handshake_pause(Duration::from_millis(lateness_ms)));
+        assert_eq!(pauses.map(|pause| pause.as_millis()), [0, 80, 500]);
+    }
+
+    #[tokio::test]
+    async fn handshake_that_blocks_the_thread_delays_the_next_by_a_multiple_of_its_time() {
+        let (start, handshake_time) = (Instant::now(), Duration::from_millis(30));
+        tokio::join!(biased; pause_after_handshake_start(), async { std::thread::sleep(handshake_time) });
+        assert!(start.elapsed() > handshake_time * 7, "the pause took {:?}", start.elapsed());
     }
 }

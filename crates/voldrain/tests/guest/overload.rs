@@ -1,5 +1,10 @@
 //! No command reaches the kernel's timeout, at which it would reset the whole controller.
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::fixture::{CONNECT_OPTIONS, Fixture, describe_volume, get_port};
@@ -9,6 +14,7 @@ crate::test_on_both_kernels!(
     deep_queue_behind_a_low_rate_limit_resets_no_controller,
     deep_queue_behind_a_low_rate_limit_is_submitted_again_beyond_its_memory,
     stalled_writes_are_submitted_again_before_the_kernels_timeout,
+    reads_behind_a_slow_network_are_submitted_again_before_the_kernels_timeout,
 );
 
 #[track_caller]
@@ -112,5 +118,48 @@ fn deep_queue_behind_a_low_rate_limit_resets_no_controller(kernel: Kernel) {
     }
     let iops = jobs[2]["iops"].as_f64().unwrap();
     assert!(iops >= 16.0, "128 requests in flight got {iops} a second");
+    assert_no_controller_reset(&mut fixture);
+}
+
+/// Returns the port of a proxy to `node_port`, whose connections each pass at most `bytes_per_second` to the host.
+fn start_slow_proxy(node_port: u16, bytes_per_second: f64) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    thread::spawn(move || {
+        for mut host in listener.incoming().map_while(Result::ok) {
+            let mut node = TcpStream::connect(("127.0.0.1", node_port)).unwrap();
+            let (mut host_reader, mut node_writer) = (host.try_clone().unwrap(), node.try_clone().unwrap());
+            thread::spawn(move || std::io::copy(&mut host_reader, &mut node_writer));
+            thread::spawn(move || {
+                let mut buffer = vec![0; 64 << 10];
+                while let Ok(length @ 1..) = node.read(&mut buffer)
+                    && host.write_all(&buffer[..length]).is_ok()
+                {
+                    thread::sleep(Duration::from_secs_f64(length as f64 / bytes_per_second));
+                }
+            });
+        }
+    });
+    port
+}
+
+fn reads_behind_a_slow_network_are_submitted_again_before_the_kernels_timeout(kernel: Kernel) {
+    let mut fixture = Fixture::start(kernel, 3, &[describe_volume("volume", "128MiB")]);
+    let volume = fixture.get_volume("volume");
+    // All reads are dispatched at once, and their 120 MiB take 40 s.
+    let port = start_slow_proxy(get_port(&volume, &volume.target_node), f64::from(3 << 20));
+    let subsystem_nqn = &volume.attachments[0].subsystem_nqn;
+    fixture.guest.run(&format!(
+        "nvme connect {CONNECT_OPTIONS} --trsvcid={port} --nqn={subsystem_nqn} --nr-io-queues=1"
+    ));
+    let device = fixture.find_device("volume");
+    let output = fixture.guest.run(&format!(
+        "fio --name=reads --filename={device} --direct=1 --ioengine=libaio --rw=read --bs=1m --size=120m --iodepth=120 \
+             --output-format=json --eta=never"
+    ));
+    let job = &serde_json::from_str::<Value>(&output).expect(&output)["jobs"][0];
+    assert_eq!((&job["error"], &job["read"]["total_ios"]), (&json!(0), &json!(120)));
+    let max_latency_s = job["read"]["clat_ns"]["max"].as_f64().unwrap() / 1e9;
+    assert!(max_latency_s > 30.0, "the longest read took {max_latency_s} s, which is within the timeout");
     assert_no_controller_reset(&mut fixture);
 }
