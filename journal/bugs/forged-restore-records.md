@@ -22,6 +22,7 @@ Ignoring a single node's claim of a lost revision was not built. After a rollbac
 | HMAC-SHA256 with a key in the store, not a signature | A new leader encodes all 45,000 records before it serves. A signature takes tens of microseconds, which would add about a second to each election. That is an estimate |
 | A node with invalid tags counts as absent, and is not merely ignored | The first design ignored its records. A backup from before a rebuild has another key than the lost history, so that would have served old data without any liar |
 | A second such node ends the check for that recovery | One compromised node cannot cause it, and every node of another key's history has at least its own record |
+| `recover store --accept-rollback` accepts a lone refused node | The simulator restored a backup from before a rebuild twice. One node had missed the first recovery, was then the only one with the other key, and stayed refused |
 | No tags are required until all nodes have had feature level 3 | A node of 0.4.0 drops the tags of peers and hosts |
 | A deletion counts only from a member | A node derives that list itself, so it has no tag. A volume that left all its members of the backup before its deletion then depends on its tombstone, and reappears as unavailable if that was trimmed |
 

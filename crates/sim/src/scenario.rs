@@ -180,6 +180,7 @@ impl World {
     /// every block must read back.
     pub fn check_recovery(&mut self) -> Result<(), Failure> {
         self.stop_faults();
+        self.accept_records_of_rebuilt_store()?;
         self.check_drains()?;
         self.uncordon(&Vec::from_iter(0..self.environment.settings.node_count))?;
         self.wait_for_healthy_volumes()?;

@@ -255,6 +255,31 @@ impl World {
         self.run_for(away_duration)
     }
 
+    /// A backup from before a rebuild lacks the later history's key. The operator follows the warning about a lone node of
+    /// that history.
+    pub(crate) fn accept_records_of_rebuilt_store(&mut self) -> Result<(), Failure> {
+        if !self.environment.settings.rebuilds_store {
+            return Ok(());
+        }
+        self.run_until(SETTLE_TIMEOUT, |world| {
+            let Some(reconciler) = world.get_reconciler() else {
+                return Some("there is no leader".to_owned());
+            };
+            let mut names = world.nodes.keys().map(|index| get_node_name(*index));
+            let offline_name = names.find(|name| !reconciler.get_node(name).is_ok_and(|node| node.online));
+            if reconciler
+                .get_summary()
+                .warnings
+                .iter()
+                .any(|warning| warning.contains("no leader of this control store"))
+            {
+                let request = api::RecoverStoreRequest { accept_rollback: true, ..Default::default() };
+                world.submit_command(Command::RecoverStore(request));
+            }
+            offline_name.map(|name| format!("{name} is not online"))
+        })
+    }
+
     /// Rebuilds the store beside `present_nodes`. The operator stops those that are not of this cluster until
     /// then, and restores a backup instead if none is.
     fn rebuild_store(&mut self, present_nodes: &[usize]) -> Result<(), Failure> {

@@ -398,7 +398,7 @@ impl Reconciler {
             }
             Command::RecoverStore(request) => {
                 if let Some(rollback) =
-                    recover_store(cluster, &self.recovery, &mut self.disks, actor, &request)?
+                    recover_store(cluster, &mut self.recovery, &mut self.disks, actor, &request)?
                 {
                     self.start_recovery(rollback);
                 }

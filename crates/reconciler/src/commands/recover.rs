@@ -147,7 +147,7 @@ fn check_recoverable(
 /// The operator's word on a store that the leader cannot judge. Returns the rollback to recover from.
 pub fn recover_store(
     cluster: &mut ClusterState,
-    recovery: &RollbackRecovery,
+    recovery: &mut RollbackRecovery,
     disks: &mut DiskAdmission,
     actor: &str,
     request: &RecoverStoreRequest,
@@ -167,6 +167,11 @@ pub fn recover_store(
     }
     if request.from_nodes {
         return start_rebuild(cluster, disks, actor);
+    }
+    if request.accept_rollback && recovery.authenticator.accept_refused_nodes(cluster) {
+        let message = "records without a valid tag are adopted from the refused nodes".to_owned();
+        cluster.log_event("records-accepted", Some(actor), None, None, message);
+        return Ok(None);
     }
     if request.accept_rollback {
         let is_new = cluster.record.history.is_suspected

@@ -1,7 +1,7 @@
 //! Reduces a node's inventory to what a leader has written, so that one compromised node can forge no record.
 //!
 //! A lost history may have had another key, as after a rebuild, or a leader that wrote no tags. Its records must not be
-//! ignored. So a node with such records counts as absent, and a second one makes the recovery trust all nodes.
+//! ignored. So a node with such records counts as absent, until an operator accepts it, or a second one makes the recovery trust all nodes.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -14,9 +14,11 @@ use crate::DeletedId;
 use crate::state::ClusterState;
 
 #[derive(Default)]
-pub(super) struct InventoryAuthenticator {
+pub(crate) struct InventoryAuthenticator {
     /// The nodes that have reported records of a lost history without valid tags.
     unauthenticated_nodes: BTreeSet<String>,
+    /// Former `unauthenticated_nodes` for which an operator has vouched.
+    accepted_nodes: BTreeSet<String>,
 }
 
 /// Whether the nodes may lack tags, or no node has another one's records.
@@ -27,7 +29,32 @@ pub(super) fn are_tags_optional(cluster: &ClusterState) -> bool {
         || recovery.is_some_and(|recovery| recovery.has_unreported_nodes && recovery.trusts_nodes)
 }
 
+fn describe_refusal(name: &str) -> String {
+    format!(
+        "node {name} reports records that no leader of this control store has written, so it is refused. If the store was \
+         rebuilt or led by release 0.4.0 since its backup, start a second node that has those records, or run `voldrain \
+         recover store --accept-rollback`. Otherwise the node may be compromised: replace it"
+    )
+}
+
 impl InventoryAuthenticator {
+    /// Names a refused node that has not joined since.
+    pub fn describe_refused_node(&self, cluster: &ClusterState) -> Option<String> {
+        let has_joined = |name: &str| {
+            cluster.index.node_names.get(name).is_some_and(|id| cluster.nodes[id].has_reported())
+        };
+        self.unauthenticated_nodes.iter().find(|name| !has_joined(name)).map(|name| describe_refusal(name))
+    }
+
+    /// Adopts the records of the refused nodes when they connect again. Returns whether there was one.
+    pub fn accept_refused_nodes(&mut self, cluster: &ClusterState) -> bool {
+        let is_needed = self.describe_refused_node(cluster).is_some();
+        if is_needed {
+            self.accepted_nodes.append(&mut self.unauthenticated_nodes);
+        }
+        is_needed
+    }
+
     /// Returns the part of the inventory of the node `name` that may be adopted, or why that node is refused.
     pub fn authenticate_inventory<'a>(
         &mut self,
@@ -35,7 +62,7 @@ impl InventoryAuthenticator {
         name: &str,
         inventory: &'a Inventory,
     ) -> Result<Cow<'a, Inventory>, String> {
-        if are_tags_optional(cluster) {
+        if are_tags_optional(cluster) || self.accepted_nodes.contains(name) {
             return Ok(Cow::Borrowed(inventory));
         }
         let authentic = filter_inventory(cluster, name, inventory);
@@ -45,11 +72,7 @@ impl InventoryAuthenticator {
         if invalid_count == 0 || is_deleted || !is_from_lost_history(cluster, inventory.revision) {
             return Ok(Cow::Owned(authentic));
         }
-        let message = format!(
-            "node {name} reports {invalid_count} records that no leader of this control store has written: it is \
-             compromised, or the store was rebuilt or led by release 0.4.0 since the backup. Start a second node that \
-             has those records, or rebuild the store"
-        );
+        let message = describe_refusal(name);
         if self.unauthenticated_nodes.insert(name.to_owned()) {
             let node = cluster.index.node_names.get(name).copied();
             cluster.log_event("records-refused", None, node, None, message.clone());

@@ -87,7 +87,7 @@ pub(crate) struct RollbackRecovery {
     /// Until then a running node may be unable to connect, because this controller has only just started to listen.
     reconnection_end: Timestamp,
     pub continuity: Continuity,
-    authenticator: InventoryAuthenticator,
+    pub authenticator: InventoryAuthenticator,
 }
 
 impl RollbackRecovery {

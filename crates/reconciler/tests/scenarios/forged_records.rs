@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use voldrain_reconciler::Record;
+use voldrain_api as api;
+use voldrain_reconciler::{Command, Record};
 use voldrain_types::control::{HostSecret, Inventory};
 use voldrain_types::{DiskId, NodeId, StoreRevision};
 
 use crate::model::Model;
 use crate::saved_records::lose_store;
+use crate::store_rollback::has_warning;
 
 /// Restores a backup that precedes a volume on node 3, after `forge` has changed the inventory of the holder on node 0.
 /// Returns the volume's true size.
@@ -106,16 +108,30 @@ fn node_cannot_invent_a_node_replace_its_disks_or_set_a_secret() {
 
 #[test]
 fn backup_from_before_a_rebuild_adopts_its_history_once_two_nodes_report_it() {
+    check_backup_from_before_a_rebuild(|model| {
+        [0, 1, 2, 4, 5, 6].into_iter().for_each(|index| model.start_node(index))
+    });
+}
+
+#[test]
+fn operator_accepts_the_only_node_that_reports_the_history_of_a_rebuilt_store() {
+    check_backup_from_before_a_rebuild(|model| {
+        let request = api::RecoverStoreRequest { accept_rollback: true, ..Default::default() };
+        model.execute(Command::RecoverStore(request)).unwrap();
+    });
+}
+
+fn check_backup_from_before_a_rebuild(remedy: impl Fn(&mut Model)) {
     let mut model = Model::new(7, 7);
     let backup = model.store.clone();
     lose_store(&mut model, None);
     model.create_volume(&[3]);
     model.run_for(Duration::from_secs(1));
-    let others = [0, 1, 2, 4, 5, 6];
-    others.into_iter().for_each(|index| model.kill_node(index));
+    [0, 1, 2, 4, 5, 6].into_iter().for_each(|index| model.kill_node(index));
     lose_store(&mut model, Some(&backup));
     assert!(model.events.iter().any(|event| event.kind == "records-refused"));
-    others.into_iter().for_each(|index| model.start_node(index));
+    assert!(has_warning(&model, "--accept-rollback") && model.list_volumes().is_empty());
+    remedy(&mut model);
     model.run_for(Duration::from_secs(10));
-    assert!(model.get_volume().ready);
+    assert!(model.get_volume().ready && !has_warning(&model, "--accept-rollback"));
 }
