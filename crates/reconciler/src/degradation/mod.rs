@@ -377,15 +377,14 @@ pub fn describe_waiting_volumes(cluster: &ClusterState, node: &Node) -> Option<S
 }
 
 /// Describes the volumes of `nodes` that still wait for a degraded node, which a rollout's next wave must not burden
-/// further. It ends once those volumes have left that node behind, or the node has recovered.
+/// further. It ends once those volumes have left that node behind, or the node has recovered. A node with failed links holds
+/// no wave, because the volumes that still reach it never leave it.
 pub fn describe_unsafe_wave(cluster: &ClusterState, nodes: &[NodeId]) -> Option<String> {
     let degraded_nodes = cluster.nodes.values().filter(|node| node.degradation.is_some());
     degraded_nodes.filter(|node| !nodes.contains(&node.record.id)).find_map(|node| {
         let id = node.record.id;
         let record = cluster.iter_node_volumes(node).map(Volume::get_record).find(|record| {
-            record
-                .iter_required_members()
-                .any(|member| member.node == id && node.get_disk_degradation(member.disk).is_some())
+            record.iter_required_members().any(|member| member.node == id && node.is_excluded(member.disk))
                 && record.iter_required_members().any(|member| nodes.contains(&member.node))
         })?;
         Some(format!("volume {} still waits for the degraded node {}", record.name, node.record.name))

@@ -32,8 +32,12 @@ impl Gate<'_> {
 
     /// Returns the running nodes that are degraded, slow or late with their catch-up, and that no operator knows about.
     fn list_unhealthy_nodes(&self, rollout: &RolloutRecord) -> BTreeSet<NodeId> {
+        let restarted = rollout.entries.iter().filter(|entry| entry.step != RolloutStep::Pending);
+        let restarted = BTreeSet::from_iter(restarted.map(|entry| entry.node));
         let faulty = self.cluster.nodes.values().filter(|node| {
-            is_running(node)
+            // A mere symptom holds no wave unless its node was restarted, and a noisy fleet has many.
+            (!node.is_healthy() || restarted.contains(&node.record.id))
+                && is_running(node)
                 && !is_node_out_of_service(node)
                 && !rollout.baseline.unhealthy_nodes.contains(&node.record.id)
                 && describe_node_fault(node).is_some()

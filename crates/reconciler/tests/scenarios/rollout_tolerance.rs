@@ -99,3 +99,34 @@ fn degraded_nodes_hold_the_rollout_only_beyond_the_limit() {
         }
     }
 }
+
+#[test]
+fn symptoms_of_pending_nodes_do_not_count_toward_the_limit() {
+    let (mut model, wave) = stop_first_wave(Default::default());
+    let pending = model.list_nodes_in_phase(Phase::Pending);
+    start_wave(&mut model, &wave, 1);
+    for step_index in 0..100 {
+        for (index, node) in model.nodes.iter_mut().enumerate() {
+            // Each disk is late for long enough to be suspected, and too briefly for a verdict.
+            let is_late = pending[78..].contains(&index) && (step_index + index) % 30 < 15;
+            node.disk_latency = Some(Duration::from_millis(if is_late { 15 } else { 1 }));
+        }
+        model.run_for(Duration::from_millis(100));
+    }
+    assert_eq!(model.core.get_summary().degraded_nodes, [""; 0]);
+    assert_eq!(model.list_nodes_in_phase(Phase::Pending).len(), 80);
+}
+
+#[test]
+fn node_with_a_few_failed_links_holds_no_wave() {
+    let (mut model, wave) = stop_first_wave(Default::default());
+    let pending = model.list_nodes_in_phase(Phase::Pending);
+    let index = pending[89];
+    model.change_node(index, |node| node.blocked_sources = pending[..30].to_vec());
+    model.wait_until("the node is degraded", |model| !model.core.get_summary().degraded_nodes.is_empty());
+    start_wave(&mut model, &wave, 0);
+    model.run_for(Duration::from_secs(4));
+    let hold = model.get_rollout().hold;
+    assert!(hold.as_ref().is_none_or(|hold| !hold.message.contains("still waits")), "{hold:?}");
+    assert_eq!(model.list_nodes_in_phase(Phase::Pending).len(), 80);
+}
