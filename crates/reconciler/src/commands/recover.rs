@@ -168,7 +168,7 @@ pub fn recover_store(
     if request.from_nodes {
         return start_rebuild(cluster, disks, actor);
     }
-    if request.accept_rollback && recovery.authenticator.accept_refused_nodes(cluster) {
+    if request.accept_rollback && recovery.authenticator.accept_refused_nodes() {
         let message = "records without a valid tag are adopted from the refused nodes".to_owned();
         cluster.log_event("records-accepted", Some(actor), None, None, message);
         return Ok(None);

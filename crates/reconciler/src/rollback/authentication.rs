@@ -1,7 +1,8 @@
 //! Reduces a node's inventory to what a leader has written, so that one compromised node can forge no record.
 //!
 //! A lost history may have had another key, as after a rebuild, or a leader that wrote no tags. Its records must not be
-//! ignored. So a node with such records counts as absent, until an operator accepts it, or a second one makes the recovery trust all nodes.
+//! ignored. So a node with such records counts as absent, until an operator accepts it, or a second one
+//! makes the recovery trust all nodes.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -38,21 +39,27 @@ fn describe_refusal(name: &str) -> String {
 }
 
 impl InventoryAuthenticator {
-    /// Names a refused node that has not joined since.
-    pub fn describe_refused_node(&self, cluster: &ClusterState) -> Option<String> {
-        let has_joined = |name: &str| {
-            cluster.index.node_names.get(name).is_some_and(|id| cluster.nodes[id].has_reported())
-        };
-        self.unauthenticated_nodes.iter().find(|name| !has_joined(name)).map(|name| describe_refusal(name))
+    pub fn describe_refused_node(&self) -> Option<String> {
+        self.unauthenticated_nodes.first().map(|name| describe_refusal(name))
     }
 
     /// Adopts the records of the refused nodes when they connect again. Returns whether there was one.
-    pub fn accept_refused_nodes(&mut self, cluster: &ClusterState) -> bool {
-        let is_needed = self.describe_refused_node(cluster).is_some();
-        if is_needed {
-            self.accepted_nodes.append(&mut self.unauthenticated_nodes);
+    pub fn accept_refused_nodes(&mut self) -> bool {
+        let has_refused_nodes = !self.unauthenticated_nodes.is_empty();
+        self.accepted_nodes.append(&mut self.unauthenticated_nodes);
+        has_refused_nodes
+    }
+
+    /// Ends the refusal or the acceptance of each node that has joined, as it does with a new disk or a snapshot.
+    pub fn forget_joined_nodes(&mut self, cluster: &ClusterState) {
+        for names in [&mut self.unauthenticated_nodes, &mut self.accepted_nodes] {
+            names.retain(|name| {
+                let node = cluster.index.node_names.get(name).map(|id| &cluster.nodes[id]);
+                !node.is_some_and(|node| {
+                    node.has_reported() && node.observed.connection.get_stream().is_some()
+                })
+            });
         }
-        is_needed
     }
 
     /// Returns the part of the inventory of the node `name` that may be adopted, or why that node is refused.

@@ -235,6 +235,7 @@ impl RollbackRecovery {
 
     /// Ends the waits for nodes, and continues the volumes that needed every node.
     pub fn advance(&mut self, cluster: &mut ClusterState) {
+        self.authenticator.forget_joined_nodes(cluster);
         if let Phase::Listening(wait, earliest_end) = &self.phase
             && (wait.has_expired(cluster.now) && cluster.now >= *earliest_end
                 || cluster.nodes.values().all(|node| wait.names.contains(&node.record.name)))
