@@ -10,7 +10,6 @@ mod light_load;
 pub(crate) mod links;
 pub(crate) mod noise;
 mod starvation;
-mod steal;
 mod symptoms;
 
 use std::collections::BTreeMap;
@@ -23,7 +22,6 @@ use voldrain_types::{DiskKey, Member, NodeId, Role, RunId, Timestamp};
 use self::late_disks::LateDiskDetector;
 use self::links::{degrade_link, expire_link_verdicts};
 use self::noise::ROUND_DURATION;
-use self::steal::StealDetector;
 use self::symptoms::SymptomDetector;
 use crate::reactions::is_explained_by_load;
 use crate::state::{
@@ -106,7 +104,6 @@ enum Finding {
 pub(crate) struct DegradationMonitor {
     symptoms: SymptomDetector,
     late_disks: LateDiskDetector,
-    steal: StealDetector,
     round_end: Timestamp,
     hang_starts: BTreeMap<NodeId, Timestamp>,
     last_exclusions: BTreeMap<NodeId, Exclusion>,
@@ -114,7 +111,6 @@ pub(crate) struct DegradationMonitor {
 
 impl DegradationMonitor {
     pub fn record_statistics(&mut self, cluster: &mut ClusterState, id: NodeId, statistics: &NodeStatistics) {
-        self.steal.record_statistics(cluster.now, id, statistics);
         let is_degraded = cluster.nodes[&id].degradation.is_some();
         let is_congested = cluster.network.is_node_congested(cluster.now, id);
         for (id, evidence) in
@@ -144,11 +140,6 @@ impl DegradationMonitor {
                 Finding::Confirmed(evidence) => self.apply_evidence(cluster, id, evidence),
                 Finding::Suspected(evidence) => suspect_node(cluster, id, evidence),
                 Finding::Inconclusive => {}
-            }
-        }
-        for (id, evidence) in self.steal.finish_round(cluster) {
-            if is_below_cap(cluster, evidence) {
-                self.exclude_node(cluster, id, evidence);
             }
         }
         for (ends, percent) in lossy_links {
@@ -276,10 +267,10 @@ fn needs_failover(evidence: Evidence) -> bool {
     evidence.is_severe() && !evidence.is_loss()
 }
 
-/// Returns `None` if the node's targets fail over at once. A node that answers and has little in flight needs no failover.
+/// Returns `None` if the node's targets fail over at once. A disk that keeps up with its load justifies no failover.
 fn get_switchover_period(evidence: Evidence) -> Option<Duration> {
     match evidence {
-        Evidence::DiskLatency { .. } | Evidence::CpuSteal { .. } => Some(MAX_EXCLUSION),
+        Evidence::DiskLatency { .. } => Some(MAX_EXCLUSION),
         _ => (!needs_failover(evidence)).then_some(SWITCHOVER_PERIOD),
     }
 }

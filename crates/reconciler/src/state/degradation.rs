@@ -21,7 +21,6 @@ pub(crate) enum Evidence {
     SlowDisk { percent: u8, disk: DiskKey, backlog_ms: Option<u32> },
     DiskLatency { mean_ms: u32, disk: DiskKey },
     LateReplies { percent: u8 },
-    CpuSteal { percent: u32 },
     OutboundLoss { percent: u8 },
     InboundLoss { percent: u8 },
     FailedLinks { peer_count: usize },
@@ -35,7 +34,7 @@ impl Evidence {
             Self::SlowDisk { percent, backlog_ms, .. } => {
                 percent >= SEVERE_DISK_PERCENT || backlog_ms.is_some()
             }
-            Self::DiskLatency { .. } | Self::CpuSteal { .. } => false,
+            Self::DiskLatency { .. } => false,
             Self::LateReplies { percent } => percent >= SEVERE_ROUND_TRIP_PERCENT,
             Self::OutboundLoss { percent } | Self::InboundLoss { percent } => percent >= SEVERE_LOSS_PERCENT,
         }
@@ -45,7 +44,6 @@ impl Evidence {
     pub fn is_critical(self) -> bool {
         matches!(self, Self::SlowDisk { backlog_ms, .. }
             if backlog_ms >= Some(CRITICAL_BACKLOG_MS))
-            || matches!(self, Self::CpuSteal { .. })
     }
 
     pub fn is_loss(self) -> bool {
@@ -89,12 +87,6 @@ impl fmt::Display for Evidence {
                 formatter,
                 "{percent}% of the round trips to it took over {LATE_ROUND_TRIP_TIME:?} (CPU or network)"
             ),
-            Self::CpuSteal { percent } => {
-                write!(
-                    formatter,
-                    "its hypervisor withholds {percent}% of its CPU time, and its requests wait for over 1 s"
-                )
-            }
             Self::OutboundLoss { percent } => {
                 write!(formatter, "{percent}% of the packets from it were lost")
             }

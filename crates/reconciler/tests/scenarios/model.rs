@@ -61,8 +61,6 @@ pub struct ModelNode {
     pub disk_latency: Option<Duration>,
     pub scheduling_delay: Duration,
     pub steal_percent: u32,
-    /// For how long its targets have waited for its egress window, while it has `congested_round_trip`.
-    pub backlog_age_ms: u32,
     pub disk_health: DiskHealth,
     /// It cannot save its records, and so sends no report.
     pub is_inventory_stalled: bool,
@@ -563,11 +561,6 @@ impl Model {
             let congestion = self.nodes[index].congested_round_trip.map(|round_trip| HealthSample {
                 common_round_trip_us: round_trip.as_micros() as u32,
                 is_egress_limited: true,
-                links: vec![voldrain_types::health::LinkSample {
-                    peer: id,
-                    backlog_age_ms: self.nodes[index].backlog_age_ms,
-                    ..Default::default()
-                }],
                 ..Default::default()
             });
             let statistics = NodeStatistics {

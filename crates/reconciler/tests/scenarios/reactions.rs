@@ -211,28 +211,6 @@ fn disk_of_14_ms_causes_no_failover_and_no_verdict_under_steal() {
 }
 
 #[test]
-fn targets_switch_over_from_a_node_with_steal_and_a_backlog_unless_either_is_common() {
-    for (steal_count, backlog_count, expected_verdict_count) in
-        [(1, 1, 1), (1, 0, 0), (0, 1, 0), (12, 1, 0), (1, 3, 0)]
-    {
-        let mut model = create_fleet(12, 120);
-        for (index, node) in model.nodes.iter_mut().enumerate() {
-            node.steal_percent = if index < steal_count { 60 } else { 25 };
-            node.backlog_age_ms = if index < backlog_count { 2000 } else { 0 };
-        }
-        congest_nodes(&mut model, 0..3, Some(ROUND_TRIP));
-        model.run_for(Duration::from_secs(5));
-        let counts = ["node-degraded", "failover", "switchover"].map(|kind| count_events(&model, kind));
-        assert_eq!(
-            counts[..2],
-            [expected_verdict_count, 0],
-            "{steal_count} with steal, {backlog_count} with a backlog"
-        );
-        assert!(counts[2] >= 5 * expected_verdict_count, "{counts:?}");
-    }
-}
-
-#[test]
 fn target_that_is_cut_off_without_requests_does_not_wait_for_an_empty_budget() {
     let mut model = create_fleet(30, 600);
     (0..10).for_each(|index| model.change_node(index, |node| node.has_slow_replicas = true));

@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use voldrain_types::{NodeId, PeakDelay, Timestamp};
+use voldrain_types::{NodeId, Timestamp};
 
 use self::sizing::{DeliverySample, MIN_TARGET_DELAY, UNLIMITED_BYTES, WindowSizer};
 use crate::ReplicationConfig;
@@ -31,8 +31,6 @@ const MAX_SAMPLE_DELAY: Duration = Duration::from_secs(4);
 /// While volumes wait, this many probes are sent in one delay, at intervals within `PROBE_INTERVALS`.
 const PROBES_PER_DELAY: u32 = 6;
 const PROBE_INTERVALS: [Duration; 2] = [Duration::from_micros(250), Duration::from_millis(25)];
-/// One long pause of the process would otherwise raise the target delay for many seconds.
-const MAX_PEAK_PAUSE: Duration = Duration::from_millis(100);
 const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
 /// Divides `ReplicationConfig::min_window_bytes` for the smallest size of this window.
 const MIN_SIZE_DIVISOR: usize = 4;
@@ -112,7 +110,6 @@ pub(crate) struct EgressWindow {
     latest_delay: Duration,
     /// The latest time at which this shard ran late, and by how much.
     latest_pause: (Timestamp, Duration),
-    peak_pause: PeakDelay<2>,
     /// When the link to each peer last lost a segment, within `LOSS_PERIOD`.
     lossy_peers: FxHashMap<NodeId, Timestamp>,
     next_probe_at: Timestamp,
@@ -140,7 +137,6 @@ impl EgressWindow {
             confirmed_through: Timestamp::ZERO,
             latest_delay: Duration::ZERO,
             latest_pause: Default::default(),
-            peak_pause: PeakDelay::default(),
             lossy_peers: FxHashMap::default(),
             next_probe_at: Timestamp::ZERO,
             next_growth_at: Timestamp::ZERO,
@@ -259,7 +255,6 @@ impl EgressWindow {
     pub fn record_pause(&mut self, now: Timestamp, duration: Duration) {
         if duration > CLOCK_RESOLUTION {
             self.latest_pause = (now, duration);
-            self.peak_pause.record_delay(now, duration.min(MAX_PEAK_PAUSE));
         }
     }
 
@@ -275,7 +270,6 @@ impl EgressWindow {
                 flight_bytes: last.flight_bytes,
                 size_bytes: last.size_bytes,
                 delivery_time: now.saturating_sub(last.sent_at + pause),
-                scheduling_delay: self.peak_pause.get_delay(now),
             };
             if sample.delay > MIN_TARGET_DELAY || self.get_size_bytes() < UNLIMITED_BYTES {
                 self.node.update_size(|sizer| sizer.record_sample(now, sample, self.min_bytes));

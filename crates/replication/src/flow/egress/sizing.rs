@@ -15,10 +15,6 @@ pub(super) const MIN_TARGET_DELAY: Duration = Duration::from_millis(30);
 /// An unlimited window gets a size at this delay, because a queue that starts to fill overshoots it several times.
 const ONSET_DELAY: Duration = Duration::from_millis(50);
 pub(super) const UNLIMITED_BYTES: usize = 256 << 20;
-/// A packet waits for the machine's processors several times, as under CPU steal, and a smaller window would not shorten
-/// those waits. So the target includes this multiple of the scheduling delay, up to `MAX_SCHEDULING_ALLOWANCE`.
-const SCHEDULING_DELAY_FACTOR: u32 = 3;
-const MAX_SCHEDULING_ALLOWANCE: Duration = Duration::from_millis(200);
 /// One sample raises the size to at most this multiple of the part that was in use.
 const MAX_GROWTH_FACTOR: usize = 2;
 /// The limit ends once the window has had room for `QUIET_DURATION`, with no delay above this. So a stall of a few
@@ -43,8 +39,6 @@ pub(super) struct DeliverySample {
     pub size_bytes: usize,
     /// The time in which `flight_bytes` were delivered.
     pub delivery_time: Duration,
-    /// The recent peak of the time by which the shard's timers were late.
-    pub scheduling_delay: Duration,
 }
 
 /// Consecutive late samples.
@@ -103,9 +97,7 @@ impl WindowSizer {
         let base_delay = self.base_delay.get_delay(now).min(delay);
         self.base_delay = PeakDelay::new(now, base_delay);
         let queue_target = self.get_queue_target(now);
-        let foreign_delay =
-            base_delay + (sample.scheduling_delay * SCHEDULING_DELAY_FACTOR).min(MAX_SCHEDULING_ALLOWANCE);
-        let target = foreign_delay + queue_target;
+        let target = base_delay + queue_target;
         let bytes_per_second =
             flight_bytes as f64 / delivery_time.max(Duration::from_micros(1)).as_secs_f64();
         let target_bytes = (bytes_per_second * target.as_secs_f64()) as usize;
@@ -115,7 +107,7 @@ impl WindowSizer {
         if self.quiet_since.is_some_and(|start| now >= start + QUIET_DURATION) {
             self.size_bytes = UNLIMITED_BYTES;
         }
-        let is_onset = self.size_bytes == UNLIMITED_BYTES && delay > foreign_delay + ONSET_DELAY;
+        let is_onset = self.size_bytes == UNLIMITED_BYTES && delay > base_delay + ONSET_DELAY;
         if delay <= target && !is_onset {
             self.reduction = None;
             let max_bytes = (flight_bytes.min(sample.size_bytes) * MAX_GROWTH_FACTOR).min(UNLIMITED_BYTES);
@@ -169,13 +161,7 @@ mod tests {
             (now, delivered_bytes) = (now + delay, delivered_bytes + flight_bytes);
             sizer.record_sample(
                 now,
-                DeliverySample {
-                    delay,
-                    flight_bytes,
-                    size_bytes,
-                    delivery_time: delay,
-                    scheduling_delay: Duration::ZERO,
-                },
+                DeliverySample { delay, flight_bytes, size_bytes, delivery_time: delay },
                 MIN_BYTES,
             );
             sizer.grow_with_time(now);
@@ -198,39 +184,11 @@ mod tests {
     }
 
     #[test]
-    fn varying_delay_shrinks_the_window_only_if_the_shard_runs_on_time() {
-        for (scheduling_delay_ms, is_small_expected) in [(0, true), (50, false)] {
-            let (mut sizer, mut now) = (WindowSizer::default(), Timestamp::ZERO);
-            let scheduling_delay = Duration::from_millis(scheduling_delay_ms);
-            for delay in [40, 150, 120, 200].repeat(50).into_iter().map(Duration::from_millis) {
-                let size_bytes = sizer.get_size_bytes();
-                let flight_bytes = size_bytes.min(2 << 20);
-                now += delay;
-                let sample = DeliverySample {
-                    delay,
-                    flight_bytes,
-                    size_bytes,
-                    delivery_time: delay,
-                    scheduling_delay,
-                };
-                sizer.record_sample(now, sample, MIN_BYTES);
-            }
-            assert_eq!(sizer.get_size_bytes() < 1 << 20, is_small_expected, "{sizer:?}");
-        }
-    }
-
-    #[test]
     fn one_late_barrier_on_a_fast_network_limits_the_window_for_under_50_ms() {
         let mut sizer = WindowSizer::default();
         for (time_ms, delay_ms) in [(100, 70), (105, 5), (120, 5), (140, 5)] {
             let (delay, size_bytes) = (Duration::from_millis(delay_ms), sizer.get_size_bytes());
-            let sample = DeliverySample {
-                delay,
-                flight_bytes: 32 << 10,
-                size_bytes,
-                delivery_time: delay,
-                scheduling_delay: Duration::ZERO,
-            };
+            let sample = DeliverySample { delay, flight_bytes: 32 << 10, size_bytes, delivery_time: delay };
             sizer.record_sample(Duration::from_millis(time_ms), sample, MIN_BYTES);
             assert_eq!(sizer.get_size_bytes() == UNLIMITED_BYTES, time_ms == 140);
         }
@@ -239,13 +197,8 @@ mod tests {
     #[test]
     fn limit_ends_within_six_seconds_of_the_last_late_sample() {
         let (mut sizer, delay) = (WindowSizer::default(), Duration::from_secs(1));
-        let sample = DeliverySample {
-            delay,
-            flight_bytes: 1,
-            size_bytes: UNLIMITED_BYTES,
-            delivery_time: delay,
-            scheduling_delay: Duration::ZERO,
-        };
+        let sample =
+            DeliverySample { delay, flight_bytes: 1, size_bytes: UNLIMITED_BYTES, delivery_time: delay };
         sizer.record_sample(delay, sample, MIN_BYTES);
         assert_eq!(sizer.get_size_bytes(), MIN_BYTES);
         sizer.grow_with_time(delay + Duration::from_secs(6));
