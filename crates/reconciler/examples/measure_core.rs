@@ -150,6 +150,13 @@ fn measure_demotions() {
         let mut model = Model::new(node_count, node_count);
         model.create_fleet(node_count * 150);
         model.wait_until_healthy();
+        model.run_for(Duration::from_secs(10));
+        let idle_start_count = model.transaction_count;
+        model.run_for(Duration::from_secs(1));
+        println!(
+            "{node_count} nodes: {} transactions in an idle second",
+            model.transaction_count - idle_start_count
+        );
         let mut requests = vec![Vec::new(); node_count];
         for (index, node) in model.nodes.iter().enumerate() {
             let records =
