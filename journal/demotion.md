@@ -8,7 +8,7 @@ costs a commit for each volume. So the leader takes the late member out of sync 
 
 ## Where the code differs from the design
 
-The design's safety rules were model-checked. These changes were only reasoned and simulated.
+The design's safety rules were model-checked. The first two of these changes were added to the model afterwards, and the others were only reasoned and simulated.
 
 | Change | Reason |
 |---|---|
@@ -17,6 +17,11 @@ The design's safety rules were model-checked. These changes were only reasoned a
 | No demotion before the target's own replica is complete | [A stale read](bugs/read-before-own-replica-converges.md) |
 | Reads are repeated only in volumes that allow demotion | The default behaviour stays as it was |
 | The delay has its own timers, and not the shard's tick | Nearly every write has a last member for a moment, and a tick visits every volume |
+
+The extended model also lets demotion be allowed again, and clears a record's set without a new version. Six exhaustive searches, of 176 million states, found no violation, and one of them had `min_copies` 1. Neither did 800,000 random
+executions. It found a counterexample for each of four new wrong variants: a version without the set, a new leader that ignores the record's set, clearing a set that is not empty, and a request under a record that allows none. Allowing demotion again
+first gave three false violations, because the model lacked rules that the code has: a target asks only if its record allows it, it keeps a provisional member while the version stands, and it gets records only from the leader that it follows.
+Five of the searches ran before the last two corrections. The design's other searches were not repeated. The limit on the lag and the withdrawal of requests only remove executions that the model allows.
 
 Fresh simulator seeds found two more faults, both stalls. The adoption of a record after a restore replaced its set with that of the restored record. And the remedies of a
 waiting volume took one trusted replica for enough, and so advised a data loss where `replace node` sufficed.
