@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Measurements of the data path in releases 0.1.0 and 0.2.0](data-path-measurements.md)
 - [A benchmark for 300 machines](fleet-benchmark.md)
 - [Congestion and demotion on noisy machines](congestion-pilot.md)
+- [Where the time goes at full size: the first run of 0.5.0](full-size-first-run.md)
 
 ## Replication
 
@@ -33,6 +34,9 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Serving during a restore](serving-restore.md)
 - [Snapshots through every catch-up](snapshot-catch-up.md)
 - [Demotion: masking one late member](demotion.md)
+- [The long tail of a wave's catch-up](catch-up-tail.md)
+- [Reverts and clones as fills](fills.md)
+- [Backups: packs of changed blocks, and a log of manifests](backups.md)
 
 ## Flow control
 
@@ -41,7 +45,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Every wait has a bound](bounded-waits.md)
 - [Queue depths on a saturated disk](saturated-disk.md)
 - [One egress window for a node](egress-window.md)
-- [Packets for each request](packets.md)
+- [A congestion window for each link](link-congestion.md)
 
 ## Failure detection
 
@@ -80,6 +84,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Snapshots in the engine: one sparse map for each](snapshot-maps.md)
 - [Which thread submits disk I/O](disk-submission.md)
 - [Memory and metadata follow the stored data](map-memory.md)
+- [What limits the copies](copy-rates.md)
 
 ## The node
 
@@ -89,6 +94,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Does a node's memory grow?](node-memory.md)
 - [Shutdown order under systemd](shutdown-order.md)
 - [The cost of a request](request-cost.md)
+- [Packets for each request](packets.md)
+- [Which low-level code comes from crates](plumbing.md)
 
 ## Drains, placement and rollouts
 
@@ -115,6 +122,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [The newest record wins](saved-records.md)
 - [Tagged formats, checksums in the store, and the migration](tagged-formats.md)
 - [Web page: plain modules on the public API](web-page.md)
+- [One quorum rule for restored stores](one-quorum-rule.md)
+- [A week of waits and events](history.md)
 
 ## Hosts and Kubernetes
 
@@ -129,7 +138,6 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Kubernetes](kubernetes.md)
 - [A growth waits for every node](two-phase-growth.md)
 - [Import and export as a temporary host](import-export.md)
-- [Which low-level code comes from crates](plumbing.md)
 
 ## Security
 
@@ -137,6 +145,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Finding a node that could not rejoin](certificate-expiry.md)
 - [Encrypting the hosts' secrets](secret-encryption.md)
 - [Secret rotation on Linux hosts](secret-rotation.md)
+- [Owners, quotas and revocation](ownership.md)
+- [LUKS in the node plugin](encryption.md)
 
 ## Testing
 
@@ -150,3 +160,4 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Reviews of changed tests](test-reviews.md)
 - [CI runs its jobs in parallel](parallel-ci.md)
 - [Checks of the protocol changes of 0.5.0 on real processes](protocol-checks-0.5.0.md)
+- [Attempts to break the changes of 0.5.0](adversarial-tests-0.5.0.md)
