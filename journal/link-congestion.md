@@ -75,8 +75,16 @@ nodes that then report nothing, a quiet one on the same slow storage would stand
 
 At 400,000 IOPS, 348455cc made no failover under load, but volumes paused for 2 to 7 s throughout. They waited for other requests to three machines with 57% steal, whose round trips took 70 to 86 ms although their sockets held only 190 KB. That is about the smallest window with its share for waiting flows, so the floor had bounded the pause and not removed its cause. The window's size was not sampled, so this is an inference.
 
-The rule for a foreign delay fails there, because any prompt reply lowers the estimate again. The target now includes three times the shard's scheduling delay, which a smaller window cannot shorten. Such a node should then no longer count as congested, so that its late replies get the usual verdict. Neither effect has been measured on many machines.
+Without demotion, one machine with 68% steal kept its 150 targets and paused them for 24 s.
 
-Without demotion, one machine with 68% steal kept its 150 targets and paused them for 24 s. So a node with outlying steal and a lasting backlog of its own now gets a verdict, and its targets switch over. A backlog alone was rejected as the evidence, because congestion on a few nodes must cause no reaction. Only the reconciler's model has tested this rule.
+**Two cures were not shown to help, and 4eac6c79 removed them.** The target delay included three times the shard's scheduling delay, and a node with outlying steal and a backlog of its own got a verdict. Together, and beside a third change that moved targets off stalling nodes, they gave a worst pause of 30 s, with 516 I/O errors and
+81 verdicts that came and went, at a mean steal of 0.88 cores. The build without them paused for 7 s at 0.80 cores, and for 30 s with 61 errors at 1.06, so they are not shown to be harmful either. The probes' round trip p99 was 627 ms with them, against 200 ms in the run of 7 s. The delay may therefore be a queue in the tunnel, which the node's own packets fill and no socket counter shows. None of the three was measured alone. The next step is to sample the window's size there, and to try the verdict by itself, with a probe that fails while the steal lasts.
 
 During the set-up, 11 verdicts on nearly idle disks of 12 to 16 ms caused 935 failovers, because targets that have not switched over after 3 s fail over. That verdict now allows 160 s, and 20% steal explains up to 40 ms.
+
+## Commit logs and bulk writes
+
+A commit log on a busy volume took 4.1 ms at the median beside 256 mixed requests of 8 KiB, against 2.6 to 3.6 ms on other volumes, on tmpfs. Beside 32 writes of 1 MiB it took 2.0 ms against 1.9, on a disk, where another machine had 25 against 2.2 without the overtaking. Beside 256 writes of 8 KiB it still took 20 against 3 ms, because it waited in the
+client library, whose queue has 127 entries. The client's lane for commits followed from that, and has not been measured. Each figure is one run.
+
+Light requests still slow a neighbour's bulk writes. With 200 light requests a second, a smallest window of 512 KiB, 1 MiB and 2 MiB left 64 to 83%, 67 to 114% and about 80% of the rate of 1 MiB writes. Each ran on another virtual machine, so neither the rates nor the light p99 can be compared, and the smallest window is unchanged.
