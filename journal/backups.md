@@ -26,3 +26,19 @@ and 45,000 schedules must not load the control store. [The crate's README](../cr
 
 An export read every zero: 98 s for 100 GiB with 20 MiB of data. NVMe's Get LBA Status would have added a command to the target, the rate limits and the client's state machine, for one user.
 An export is the volume's only host and writes nothing, so a listing stays true without a read's confirmation. It asks the target through the controller instead, and reads a range whole if no answer comes.
+
+That export now takes 0.05 s on tmpfs. The earlier figure is from a saturated machine.
+
+## Where the time goes
+
+[The benchmarks](../docs/benchmarks.md#backups) have the method. These are the three runs on tmpfs, for 2 GiB.
+
+| | Seconds | CPU seconds of the three nodes | Reading |
+|---|---|---|---|
+| Backup to a directory | 1.1 to 1.4 | 3.7 to 4.1 | Its four threads are nearly busy |
+| Backup to SeaweedFS | 5.0 to 6.2 | 4.8 to 5.3 | The node uses one core of four, so it mostly waits for the server's PUTs. The server was not profiled |
+| Restore | 2.6 to 3.0 | 7.0 to 7.8 | About one core for each node's only shard |
+| Import | 5.7 to 8.0 | 10.3 to 13.9 | The same writes, and the target also receives the data and serves the reads that verify it |
+
+**A wrong guess:** the import's single thread was taken for its limit. With four threads, six runs on tmpfs gave 256 to 357 MiB/s, against 213 to 347 with one. The threads stay for
+`export --from-backup`, which from SeaweedFS rose from 841 to 928 MiB/s to 943 to 1,146. The import's next suspect is the target's shard, which was not measured alone.
