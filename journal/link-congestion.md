@@ -88,3 +88,15 @@ A commit log on a busy volume took 4.1 ms at the median beside 256 mixed request
 client library, whose queue has 127 entries. The client's lane for commits followed from that, and has not been measured. Each figure is one run.
 
 Light requests still slow a neighbour's bulk writes. With 200 light requests a second, a smallest window of 512 KiB, 1 MiB and 2 MiB left 64 to 83%, 67 to 114% and about 80% of the rate of 1 MiB writes. Each ran on another virtual machine, so neither the rates nor the light p99 can be compared, and the smallest window is unchanged.
+
+## Before demotion and shared packets
+
+These figures for [the congestion benchmark](../docs/benchmarks.md#congestion) are single runs of builds before 0.5.0, without demotion and shared packets, on virtual machines with four AMD EPYC cores and tmpfs, and up to 2% steal. Misses are bold.
+
+| Case | Failovers | I/O errors | Goodput | Worst pause | Goal for the pause | 0.4.0 |
+|---|---|---|---|---|---|---|
+| 24 Mbit/s | 0 | 0 | 97 and 94% | 3.8 and **6.0 s** | 5 s | 2,725 failovers, 13 s |
+| The same, and two nodes retire, which took 3 s | 0 | 0 | 99 and 98% | 4.0 and **6.0 s** | 5 s | 4,677 failovers, 26 s |
+| 12 Mbit/s | **One node's in 5 of 17 runs** | 0 | **76** to 86% | 6.0 to **10 s**, and **20 s** with a failover | 8 s | 4,409 failovers, 32 s |
+
+With demotion and shared packets, one run of the second case paused for **13 s**, and one without demotion for **5.4 s**, in an unoptimized build on a busy machine.
