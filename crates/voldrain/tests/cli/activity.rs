@@ -129,9 +129,9 @@ async fn latency_includes_the_time_in_the_socket_of_a_stalled_target() {
     run_with_stalling_node(&workspace, "node-0", wait).await;
 }
 
-/// Returns how many volumes have a long wait for `cause` on `node`.
-async fn count_waiting_volumes(workspace: &Workspace, cause: &str, node: &str) -> usize {
-    let waits = workspace.get_json(&format!("top waits --since 1h --limit 1000 --node {node}")).await;
+/// Returns how many volumes have a long wait for `cause` on `node` that ended after `since`.
+async fn count_waiting_volumes(workspace: &Workspace, cause: &str, node: &str, since: &str) -> usize {
+    let waits = workspace.get_json(&format!("top waits --since {since} --limit 1000 --node {node}")).await;
     let waits = waits.as_array().unwrap().iter().filter(|wait| wait["cause"] == cause);
     BTreeSet::from_iter(waits.map(|wait| wait["volume"].to_string())).len()
 }
@@ -150,13 +150,23 @@ async fn one_pause_of_a_node_is_recorded_for_its_targets_and_its_replicas() {
         workspace.get_json("top volumes").await.as_array().unwrap().len() == 6
     })
     .await;
-    cluster.freeze(&["node-2"]).unwrap();
-    tokio::time::sleep(Duration::from_millis(400)).await;
-    cluster.thaw(&["node-2"]).unwrap();
-    wait_until("every volume names the pause", async || {
-        count_waiting_volumes(&workspace, "process", "node-2").await == 6
-    })
-    .await;
+    // A pause is the cause only if it covers half of a wait, which a write that starts late on a busy machine misses.
+    let mut pause_count = 0;
+    'pauses: loop {
+        assert!(pause_count < 3, "none of {pause_count} pauses is named by every volume");
+        pause_count += 1;
+        let since = humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
+        cluster.freeze(&["node-2"]).unwrap();
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        cluster.thaw(&["node-2"]).unwrap();
+        let thawed_at = std::time::Instant::now();
+        while thawed_at.elapsed() < Duration::from_secs(15) {
+            if count_waiting_volumes(&workspace, "process", "node-2", &since).await == 6 {
+                break 'pauses;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
     let description = workspace.run_ok("describe volume volume-0").await.stdout;
     assert!(description.contains("the process of node-2, which did not run"), "{description}");
     workspace.run("top waits --node unknown").await.expect_error("unknown");
@@ -171,7 +181,7 @@ async fn one_pause_of_a_node_is_recorded_for_its_targets_and_its_replicas() {
     let time = humantime::format_rfc3339_millis(ended_at);
     assert_eq!(list_waits(&format!("--since {time} --until {time} --limit 1")).await, longest);
     assert_eq!(list_waits("--until 1h").await, serde_json::json!([]));
-    assert_eq!(count_waiting_volumes(&workspace, "process", "node-2").await, 6);
+    assert_eq!(count_waiting_volumes(&workspace, "process", "node-2", "1h").await, 6);
 }
 
 #[tokio::test]
@@ -211,7 +221,7 @@ async fn rate_limit_is_named_as_the_cause() {
     workspace.run_ok("set volume volume-0 --max-iops 2").await;
     let node = list_volumes(&workspace).await.remove(0).target_node;
     wait_until("a long wait names the limit", async || {
-        count_waiting_volumes(&workspace, "rate-limit", &node).await == 1
+        count_waiting_volumes(&workspace, "rate-limit", &node, "1h").await == 1
     })
     .await;
 }
