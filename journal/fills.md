@@ -26,15 +26,14 @@ the rest of each back. The length doubles while scans find little data, so an em
 
 ## Measurements
 
-The command line ran three times against a local cluster of six nodes, on tmpfs. All processes shared four cores of a machine with a load average of 70.
-**A clone reached 206 MiB/s there, so this does not show the goal of 400.**
+The command line ran three times against a local cluster of six nodes, on an idle VM with 32 AMD EPYC cores. Each volume had three replicas, and all nodes
+shared one medium. **A clone meets the goal of 400 MiB/s on tmpfs in two runs of three, and misses it on the disk.** Its reads and writes share that disk, and the cause is not profiled.
 
-| Operation, with three replicas | Median and range |
-|---|---|
-| Import of 1 GiB, for comparison | 6.5 s (6.1 to 6.7) |
-| Clone of 1 GiB to three other nodes | 5.0 s (4.9 to 5.2) |
-| Clone of 1 GiB to its parent's nodes | 7.3 s (5.4 to 7.5) |
-| Clone of a TiB with 20 MiB of data | 122 ms (119 to 148) |
-| Revert without a changed block | 19 ms (18 to 28) |
+| Median and range | tmpfs | The VM's disk |
+|---|---|---|
+| Import of 2 GiB, for comparison, MiB/s | 279 (191 to 345) | 361 (359 to 377) |
+| Clone of 2 GiB to three other nodes, MiB/s | 479 (219 to 542) | 199 (196 to 212) |
+| Revert of 1 GiB of changed blocks, MiB/s | 529 (308 to 611) | 165 (143 to 179) |
+| Clone of a TiB with 20 MiB of data, ms | 98 (96 to 100) | 126 (123 to 158) |
 
-No process exceeded 89 MiB.
+No process exceeded 112 MiB.

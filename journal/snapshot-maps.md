@@ -68,7 +68,25 @@ their host in each run of 90 s, and its disk was noisy.
 | Write p99, ms | 44 (37 to 47) | 7.1 (1.8 to 7.8) | 6.7 (2.6 to 14) |
 | CPU a request, µs | 59 | 57 | 53 |
 
-The medians are 1.08 and 1.06 times those without snapshots, but the ranges are far too wide to prove the goal.
+That disk's noise hid the rest of the cost. Three runs on tmpfs of an idle VM of the same kind, with `--ranges 100000 --duration 11s`, show that **the goal is missed**:
+
+| Snapshots of each volume | Read p50, ms | Read p99, ms | Write p99, ms | Longest iteration, ms |
+|---|---|---|---|---|
+| 0 | 0.057 | 0.25 (0.24 to 0.27) | 0.25 (0.23 to 0.29) | 4.3 (1.3 to 6.1) |
+| 64 | 0.060 | 4.3 (3.7 to 5.2) | 4.2 (3.8 to 5.8) | 13 (12 to 17) |
+
+The remaining stall is not profiled. Nor has a run with one snapshot separated the cost of retaining versions from that of the count.
+
+### Without snapshots
+
+The engines of 0.4.0 and 0.5.0 alternated on tmpfs of that idle VM, for six runs of 2 s each. The ranges overlap, but every median is lower, and two by more than the goal of 2%.
+
+| IOPS | 0.4.0 | 0.5.0 | Change |
+|---|---|---|---|
+| `skewed-writes` | 176,700 (173,300 to 180,200) | 173,400 (162,100 to 180,800) | -1.9% |
+| `cached-reads` | 2.14 M (2.02 to 2.19) | 2.02 M (1.43 to 2.16) | -5.4% |
+| `large-writes` | 2,707 (2,628 to 2,989) | 2,659 (2,493 to 2,794) | -1.8% |
+| `saturated-mixed` | 66,900 (63,600 to 70,700) | 65,000 (60,600 to 67,000) | -2.9% |
 
 ## Fragmentation
 
@@ -103,8 +121,8 @@ A move is a copy with the same stamp, which writeback already handles for repair
 it safe: a salvage can install other data with the same stamp. A random test did not notice the removal of either check against that, so a second test delays each
 request in turn.
 
-With the repair, `nightly-snapshots` at 1% moved all 78,330 redirected blocks back. A sequential read then took 2.0 requests for each MiB, and ran at
-2,721 MiB/s against 2,714 before the snapshots. That is one run on tmpfs of a shared machine.
+With the repair, `nightly-snapshots` at 1% moved all 78,330 redirected blocks back. A sequential read then took 2.0 requests for each MiB, as before the
+snapshots. On the disk of the idle VM, three runs read at 0.94, 1.11 and 2.18 times their former rate, which itself ranged from 2,500 to 4,100 MiB/s.
 
 The repair follows only the deletion of a volume's oldest snapshot, since any other passes most of its versions on. A restart forgets the remaining moves,
 until a later snapshot changes the same MiB. The first run of the benchmark moved 210 blocks, because its driver did not advance the clock for paced reads.
