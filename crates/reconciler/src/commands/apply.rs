@@ -21,6 +21,7 @@ use super::writers::{check_writers, list_attached_nqns, set_shared};
 use super::{Accepted, PendingReply, Reply};
 use crate::RecordKey;
 use crate::StoredVolume;
+use crate::disks::additional::is_disk_opening;
 use crate::placement::{Location, Placement, Reservations, avoid_next_waves, choose_node};
 use crate::replica_moves::{build_move_placement, list_nodes_without_space};
 use crate::rollback::cold_start::{check_names_unused, check_volume_witnessed};
@@ -228,10 +229,14 @@ fn plan_update(
     };
     let mut destinations = Vec::new();
     for member in record.members.iter().filter(|member| member.is_full() || member.is_backfilling()) {
+        let node = &cluster.nodes[&member.node];
+        if is_disk_opening(node, member.disk) {
+            // The growth stays pending until the disk reports its capacity.
+            continue;
+        }
         let Err(error) = reserve_capacity(cluster, Location::of_member(member), growth_bytes, claims) else {
             continue;
         };
-        let node = &cluster.nodes[&member.node];
         let mut statuses = list_disk_statuses(cluster, node).into_iter();
         let fault = statuses
             .find(|status| status.path == get_disk_name(node, member.disk))

@@ -63,6 +63,14 @@ pub(crate) fn find_admitted_path<'a>(node: &'a Node, disk: &AdditionalDisk) -> O
     found_disks.find(|found| found.claim.as_ref().is_some_and(|claim| disk.is_admitted(claim)))
 }
 
+/// Whether a running node has yet to open `disk`, and has reported no fault of it. Its capacity is unknown until then.
+pub(crate) fn is_disk_opening(node: &Node, disk: DiskKey) -> bool {
+    let Some(record) = node.record.disks.find_additional(disk) else { return false };
+    node.is_reachable()
+        && node.get_disk_health(disk).is_none()
+        && find_admitted_path(node, record).is_some_and(|found| found.error.is_none())
+}
+
 /// Whether another disk of the node is in use at the path of `disk`, so that only its id names it.
 pub(crate) fn is_displaced(node: &Node, disk: &AdditionalDisk) -> bool {
     let mut others = node.record.disks.additional.iter().filter(|other| other.get_key() != disk.get_key());
@@ -206,8 +214,7 @@ fn update_condition(cluster: &mut ClusterState, id: NodeId, disk: DiskKey, free_
         stage: FaultStage::Reported,
     });
     let has_changed = previous.is_none_or(|previous| previous.health != health);
-    let found = node.record.disks.find_additional(disk).and_then(|record| find_admitted_path(node, record));
-    let is_opening = found.is_some_and(|found| found.error.is_none());
+    let is_opening = is_disk_opening(node, disk);
     let (duration, rebuild_after) = (now - condition.since, cluster.config.rebuild_after);
     let is_evacuating = node.record.evacuating_disks.contains(&disk);
     let was_faulty =

@@ -11,6 +11,7 @@ mod repair_queue;
 use voldrain_api::VolumeHealth;
 use voldrain_types::{Member, MemberKind, NodeId, Role, TargetPhase, TargetStatus, VolumeId};
 
+use crate::disks::additional::is_disk_opening;
 use crate::moves::destinations::{choose_stable_destination, is_movable};
 use crate::moves::start_move;
 use crate::placement::{Location, Placement, Reservations, build_placement, choose_node};
@@ -208,8 +209,10 @@ fn move_replica_for_growth(cluster: &mut ClusterState, id: VolumeId) {
     let Some(size_bytes) = volume.stored.pending_size_bytes else { return };
     let sources = list_nodes_without_space(cluster, volume, size_bytes, &Reservations::default());
     let Some(&source) = sources.first() else { return };
-    if build_move_placement(cluster, volume, source).size_bytes
-        == size_bytes + volume.get_record().snapshot_use.reserved_bytes
+    let disk = volume.get_record().find_member(source).expect("a source is a member").disk;
+    if !is_disk_opening(&cluster.nodes[&source], disk)
+        && build_move_placement(cluster, volume, source).size_bytes
+            == size_bytes + volume.get_record().snapshot_use.reserved_bytes
     {
         start_replica_move(cluster, id, source, &[], "the volume grows beyond the node's free capacity");
     }

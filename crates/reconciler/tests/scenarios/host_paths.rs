@@ -109,6 +109,22 @@ fn growth_waits_for_an_unreported_member_while_the_others_report_the_former_size
 }
 
 #[test]
+fn growth_waits_for_a_disk_that_is_opening_and_moves_no_replica() {
+    for node_count in [3, 4] {
+        let mut model = Model::new(node_count, node_count);
+        model.add_disk(2);
+        model.create_volume(&[0, 1, 2]);
+        model.restart_node_with(2, |node| node.is_opening_disks = true);
+        model.grow_volume();
+        model.run_for(5 * SECOND);
+        assert_eq!(model.get_volume().pending_size_bytes, Some(GROWN_SIZE_BYTES));
+        model.change_node(2, |node| node.is_opening_disks = false);
+        model.wait_until("it is announced", |model| (0..3).all(|index| model.may_report_growth(index)));
+        assert_eq!(model.core.get_summary().counters.replica_move_count, 0);
+    }
+}
+
+#[test]
 fn no_node_may_report_the_former_size_beside_the_new_one_whenever_a_member_is_cut_off() {
     for (index, step_count) in (0..3).flat_map(|index| (0..60).map(move |count| (index, count))) {
         let mut model = Model::new(4, 4);

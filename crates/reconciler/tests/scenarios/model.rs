@@ -35,8 +35,9 @@ pub struct ModelNode {
     pub lag_report_count: u64,
     /// Replaces `FEATURE_LEVEL`.
     pub feature_level: Option<u32>,
-    /// Each is found and open.
+    /// Each is found, and open unless `is_opening_disks`.
     pub additional_disks: Vec<FoundDisk>,
+    pub is_opening_disks: bool,
     /// Replaces the condition that it reports for each of its replicas.
     pub replica_condition: Option<ReplicaCondition>,
     pub frozen_since: Option<Timestamp>,
@@ -113,6 +114,7 @@ impl ModelNode {
             free_bytes: NODE_CAPACITY,
         };
         let claims = self.additional_disks.iter().filter_map(|found| found.claim.as_ref());
+        let claims = claims.filter(|_| !self.is_opening_disks);
         claims.map(|claim| DiskStatistics { id: claim.id, space, health: DiskHealth::Working }).collect()
     }
 }
