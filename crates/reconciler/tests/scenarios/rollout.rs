@@ -72,8 +72,9 @@ impl Model {
     /// Returns the next nodes that are ready, or none once the rollout is complete.
     pub fn wait_for_wave(&mut self) -> Vec<usize> {
         self.wait_until("a wave is ready", |model| {
-            !model.list_nodes_in_phase(Phase::Ready).is_empty()
-                || model.get_rollout().state == RolloutState::Completed
+            let rollout = model.get_rollout();
+            rollout.nodes.iter().any(|node| node.phase == Phase::Ready)
+                || rollout.state == RolloutState::Completed
         });
         self.list_nodes_in_phase(Phase::Ready)
     }
