@@ -76,6 +76,14 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", help_heading = None)]
     pub demotion: Option<bool>,
 
+    /// Give every volume a schedule of snapshots
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, help_heading = None)]
+    pub snapshot_interval: Option<Duration>,
+
+    /// Give every volume a schedule of backups, in the nodes' repository `bench`
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, help_heading = None)]
+    pub backup_interval: Option<Duration>,
+
     /// A line for each node's configuration file
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_setting)]
     pub node_setting: Vec<Settings>,
@@ -155,8 +163,9 @@ pub struct Testbed {
     pub local: Option<LocalCluster>,
     /// The secret of every host of this run.
     pub host_secret: Option<String>,
-    /// The setting with which the volumes of this run are created.
+    /// The settings with which the volumes of this run are created.
     demotion: Option<bool>,
+    schedules: voldrain_api::Schedules,
     /// Begins the name of every volume, host and label of this run.
     prefix: String,
     /// The nodes that this run has taken down and not yet brought back.
@@ -313,6 +322,12 @@ impl Testbed {
             local,
             host_secret,
             demotion: options.demotion,
+            schedules: voldrain_api::Schedules {
+                snapshot_interval: options.snapshot_interval.map(voldrain_api::Interval),
+                backup_interval: options.backup_interval.map(voldrain_api::Interval),
+                repository: options.backup_interval.map(|_| "bench".into()),
+                ..Default::default()
+            },
             prefix,
             absent_nodes,
             stopped_nodes,

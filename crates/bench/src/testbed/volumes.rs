@@ -55,6 +55,7 @@ impl Testbed {
             replica_nodes: nodes,
             hosts: vec![format!("nqn.2026-01.io.voldrain:{prefix}-host-{host_index}")],
             demotion: self.demotion,
+            schedules: self.schedules.clone(),
             ..VolumeSpec::default()
         };
         let volumes: Vec<_> = placements.into_iter().enumerate().map(create_spec).collect();
