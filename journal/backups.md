@@ -11,7 +11,7 @@ and 45,000 schedules must not load the control store. [The crate's README](../cr
 | Deletion beside an upload | Sending deletions through the target, which does not exist after a disaster. A lock object, which needs a timeout | Deleting the newest backup appends an empty manifest, so the conditional write orders it with uploads. The price is a full backup after that |
 | A restore's memory | Applying the layers one after the other, which a resumable, ascending fill cannot do. Ranged reads of frames, which need an index | A merge that holds one pack of each layer. A segment's changes are cut into about 16 packs, so those packs are small where there are many layers |
 | When a segment is uploaded whole | Once its increments exceed its base. A volume that was backed up empty and then filled would upload everything again after 1% of changes | Once its layers exceed twice its present data. That takes a second scan of the maps |
-| Who checks a backup's size and owner | The controller, which would need the bucket's secrets | The node, at the start of the restore. The command line checks the size earlier if it can |
+| Who checks a backup's size | The controller, which would need the bucket's secrets | The node, at the start of the restore. The command line checks the size earlier if it can |
 
 ## What the plan had missed
 

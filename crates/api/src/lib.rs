@@ -43,6 +43,7 @@ macro_rules! define_string_enum {
 }
 
 mod activity;
+mod backup;
 mod certificate;
 #[cfg(feature = "client")]
 mod client;
@@ -65,6 +66,7 @@ mod volume;
 mod waits;
 
 pub use activity::*;
+pub use backup::*;
 pub use certificate::*;
 #[cfg(feature = "client")]
 pub use client::{Client, ClientConfig, ClientError, TlsFiles};

@@ -31,7 +31,7 @@ pub struct QuotaRequest {
     pub owner: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_volumes: Option<u64>,
-    /// The most that the sizes of its volumes may add up to.
+    /// The most that the sizes and the snapshot spaces of its volumes may add up to.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_size: Option<Size>,
 }
@@ -45,5 +45,9 @@ pub struct Quota {
     pub max_volumes: Option<u64>,
     /// The sum of its volumes' sizes, with pending growth.
     pub size_bytes: u64,
+    /// The snapshot space of its volumes that have a snapshot or a schedule of snapshots.
+    #[serde(default)]
+    pub snapshot_bytes: u64,
+    /// Limits the sum of `size_bytes` and `snapshot_bytes`.
     pub max_size_bytes: Option<u64>,
 }

@@ -1,21 +1,20 @@
 //! Lists and deletes backups. Any number of processes may do so beside a running backup, without a lock.
 //!
-//! A volume's manifests form a log. Each is created by a conditional write, and names only packs of its own number and
+//! The manifests of a series form a log. Each is created by a conditional write, and names only packs of its own number and
 //! packs that its predecessor names. The newest is never deleted: the deletion of its backup first appends a manifest
 //! without one. So a pack is garbage for ever if its number is at most that of some manifest, and neither that manifest
 //! nor an older one names it.
 
 use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt};
-use uuid::Uuid;
-use voldrain_types::{BLOCK_SIZE, BackupId};
+use futures::StreamExt;
+use voldrain_types::{BLOCK_SIZE, BackupId, BackupSeries};
 
 use crate::Repository;
 use crate::error::{BackupError, Result};
 use crate::manifest::{BackupDescription, Manifest, get_manifest_name, get_pack_name, parse_object_number};
 
-const MAX_CONCURRENT_READS: usize = 8;
+pub(crate) const MAX_CONCURRENT_READS: usize = 8;
 const MAX_DELETION_ATTEMPTS: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,20 +53,19 @@ pub struct Listing {
 
 impl Repository {
     /// Returns `None` if it does not exist.
-    pub async fn find_backup(&self, volume_uuid: Uuid, number: u64) -> Result<Option<Backup>> {
-        let manifest = self.read_manifest(volume_uuid, number).await?;
-        Ok(manifest
-            .and_then(|manifest| Backup::from_manifest(self.get_backup_id(volume_uuid, number), &manifest)))
+    pub async fn find_backup(&self, series: &BackupSeries, number: u64) -> Result<Option<Backup>> {
+        let manifest = self.read_manifest(series, number).await?;
+        Ok(manifest.and_then(|manifest| Backup::from_manifest(self.get_backup_id(series, number), &manifest)))
     }
 
     /// Returns the intact backup with the highest number for which `predicate` holds.
     pub async fn find_newest_backup(
         &self,
-        volume_uuid: Uuid,
+        series: &BackupSeries,
         predicate: impl Fn(&BackupDescription) -> bool,
     ) -> Result<Option<Backup>> {
-        for number in self.list_manifests(volume_uuid).await?.into_iter().rev() {
-            match self.find_backup(volume_uuid, number).await {
+        for number in self.list_manifests(series).await?.into_iter().rev() {
+            match self.find_backup(series, number).await {
                 Ok(Some(backup)) if predicate(&backup.description) => return Ok(Some(backup)),
                 Ok(_) | Err(BackupError::DamagedObject { .. }) => {}
                 Err(error) => return Err(error),
@@ -76,15 +74,15 @@ impl Repository {
         Ok(None)
     }
 
-    async fn list_volume_backups(&self, volume_uuid: Uuid) -> Result<Listing> {
-        let numbers = futures::stream::iter(self.list_manifests(volume_uuid).await?);
-        let find_backup = |number| async move { (number, self.find_backup(volume_uuid, number).await) };
+    pub async fn list_backups(&self, series: &BackupSeries) -> Result<Listing> {
+        let numbers = futures::stream::iter(self.list_manifests(series).await?);
+        let find_backup = |number| async move { (number, self.find_backup(series, number).await) };
         let (mut results, mut listing) =
             (numbers.map(find_backup).buffered(MAX_CONCURRENT_READS), Listing::default());
         while let Some((number, result)) = results.next().await {
             match result {
                 Err(error @ BackupError::DamagedObject { .. }) => {
-                    listing.damaged_backups.push((self.get_backup_id(volume_uuid, number), error))
+                    listing.damaged_backups.push((self.get_backup_id(series, number), error))
                 }
                 result => listing.backups.extend(result?),
             }
@@ -92,75 +90,53 @@ impl Repository {
         Ok(listing)
     }
 
-    /// Lists the backups of all volumes, or of those that have had the name `volume_name`.
-    pub async fn list_backups(&self, volume_name: Option<&str>) -> Result<Listing> {
-        let list_selected = async |volume_uuid| {
-            if let Some(name) = volume_name
-                && let Some(newest) = self.find_newest_backup(volume_uuid, |_| true).await?
-                && newest.description.volume_name != name
-            {
-                return Ok(Listing::default());
-            }
-            self.list_volume_backups(volume_uuid).await
-        };
-        let volumes = futures::stream::iter(self.list_volumes().await?);
-        let (mut parts, mut listing) =
-            (std::pin::pin!(volumes.map(list_selected).buffered(MAX_CONCURRENT_READS)), Listing::default());
-        while let Some(part) = parts.try_next().await? {
-            listing.backups.extend(part.backups);
-            listing.damaged_backups.extend(part.damaged_backups);
-        }
-        listing.backups.sort_by_key(|backup| backup.description.created_at_ms);
-        Ok(listing)
-    }
-
     /// Deletes a backup, also a damaged one, and returns whether it existed. `collect_garbage` frees its space.
-    pub async fn delete_backup(&self, volume_uuid: Uuid, number: u64) -> Result<bool> {
-        match self.find_backup(volume_uuid, number).await {
+    pub async fn delete_backup(&self, series: &BackupSeries, number: u64) -> Result<bool> {
+        match self.find_backup(series, number).await {
             Ok(None) => return Ok(false),
             Ok(Some(_)) | Err(BackupError::DamagedObject { .. }) => {}
             Err(error) => return Err(error),
         }
+        let mut last_error = BackupError::Superseded;
         for _ in 0..MAX_DELETION_ATTEMPTS {
-            if self.list_manifests(volume_uuid).await?.last().is_some_and(|&newest| newest > number) {
-                self.delete_objects(vec![get_manifest_name(volume_uuid, number)]).await?;
+            if self.list_manifests(series).await?.last().is_some_and(|&newest| newest > number) {
+                self.delete_objects(vec![get_manifest_name(series, number)]).await?;
                 return Ok(true);
             }
-            match self.append_manifest(volume_uuid, number + 1, &Manifest::default()).await {
-                Ok(()) | Err(BackupError::Superseded) => {}
+            match self.append_manifest(series, number + 1, &Manifest::default()).await {
+                Ok(()) => {}
+                // The listing shows whether a write without a reply has taken effect.
+                Err(error) if error.is_transient() => last_error = error,
                 Err(error) => return Err(error),
             }
         }
-        Err(BackupError::Superseded)
+        Err(last_error)
     }
 
     /// Deletes all scheduled backups but the newest `retained_count`, which is at least 1.
-    pub async fn expire_backups(&self, volume_uuid: Uuid, retained_count: usize) -> Result<()> {
-        let backups = self.list_volume_backups(volume_uuid).await?.backups;
+    pub async fn expire_backups(&self, series: &BackupSeries, retained_count: usize) -> Result<()> {
+        let backups = self.list_backups(series).await?.backups;
         let scheduled = backups.iter().rev().filter(|backup| backup.description.request_uuid.is_none());
         let expired = scheduled.skip(retained_count.max(1));
-        self.delete_objects(expired.map(|backup| get_manifest_name(volume_uuid, backup.id.number)).collect())
-            .await
+        self.delete_objects(expired.map(|backup| get_manifest_name(series, backup.id.number)).collect()).await
     }
 
     /// Deletes the packs that no backup needs. A damaged manifest prevents that, since its packs are unknown.
-    pub async fn collect_garbage(&self, volume_uuid: Uuid) -> Result<()> {
+    pub async fn collect_garbage(&self, series: &BackupSeries) -> Result<()> {
         let (mut needed_packs, mut markers, mut newest_number) = (BTreeSet::new(), Vec::new(), 0);
-        for number in self.list_manifests(volume_uuid).await? {
-            let Some(manifest) = self.read_manifest(volume_uuid, number).await? else { continue };
+        for number in self.list_manifests(series).await? {
+            let Some(manifest) = self.read_manifest(series, number).await? else { continue };
             needed_packs
-                .extend(manifest.iter_packs().map(|(layer, pack)| get_pack_name(volume_uuid, layer, pack)));
+                .extend(manifest.iter_packs().map(|(layer, pack)| get_pack_name(series, layer, pack)));
             markers.extend(manifest.description.is_none().then_some(number));
             newest_number = number;
         }
-        let packs = self.list_packs(volume_uuid).await?.into_keys().filter(|name| {
+        let packs = self.list_packs(series).await?.into_keys().filter(|name| {
             parse_object_number(name).is_some_and(|number| number <= newest_number)
                 && !needed_packs.contains(name)
         });
         let markers = markers.into_iter().filter(|&number| number < newest_number);
-        self.delete_objects(
-            packs.chain(markers.map(|number| get_manifest_name(volume_uuid, number))).collect(),
-        )
-        .await
+        self.delete_objects(packs.chain(markers.map(|number| get_manifest_name(series, number))).collect())
+            .await
     }
 }

@@ -160,6 +160,8 @@ pub(crate) fn open_connection(config: &RepositoryConfig) -> Result<Connection, S
         .with_bucket_name(bucket)
         .with_access_key_id(key_id)
         .with_secret_access_key(secret)
+        // SeaweedFS refuses a bulk deletion to a user whom a policy confines to a prefix.
+        .with_disable_bulk_delete(true)
         .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() });
     if let Some(token) = token {
         builder = builder.with_token(token);

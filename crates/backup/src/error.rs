@@ -12,6 +12,10 @@ pub enum BackupError {
     DamagedObject { repository: String, object: String, cause: String },
     #[error("the backup {0} does not exist")]
     UnknownBackup(String),
+    #[error("{0}")]
+    InvalidQuery(String),
+    #[error("the backup {id} is gone, but its space is not freed: {cause}")]
+    SpaceNotFreed { id: String, cause: String },
     /// The volume's newest manifest has changed meanwhile. A new attempt starts from the new one.
     #[error("another process has changed the volume's backups meanwhile")]
     Superseded,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use uuid::Uuid;
 use voldrain_schema::{DecodeError, Schema};
-use voldrain_types::{BLOCK_SIZE, Position};
+use voldrain_types::{BLOCK_SIZE, BackupSeries, Position};
 
 /// The blocks of 1 GiB. No pack crosses a multiple of it, so each segment has its own chain of layers.
 pub(crate) const SEGMENT_BLOCK_COUNT: u64 = (1 << 30) / BLOCK_SIZE as u64;
@@ -17,8 +17,6 @@ pub struct BackupDescription {
     pub volume_name: String,
     pub size_bytes: u64,
     pub logical_block_size: u32,
-    /// The identity that owned the volume.
-    pub owner: Option<String>,
     pub snapshot_uuid: Uuid,
     pub position: Position,
     /// The time of the snapshot.
@@ -93,18 +91,23 @@ impl Manifest {
     }
 }
 
-pub(crate) fn get_volume_prefix(volume_uuid: Uuid) -> String {
-    format!("volumes/{volume_uuid}")
+/// Each owner has a prefix of its own, to which a bucket's policy can confine it.
+pub(crate) fn get_owner_prefix(owner: Option<&str>) -> &str {
+    owner.unwrap_or("unowned")
 }
 
-pub(crate) fn get_manifest_name(volume_uuid: Uuid, number: u64) -> String {
-    format!("{}/manifests/{number:010}", get_volume_prefix(volume_uuid))
+pub(crate) fn get_series_prefix(series: &BackupSeries) -> String {
+    format!("{}/{}", get_owner_prefix(series.owner.as_deref()), series.volume_uuid)
+}
+
+pub(crate) fn get_manifest_name(series: &BackupSeries, number: u64) -> String {
+    format!("{}/manifests/{number:010}", get_series_prefix(series))
 }
 
 /// The name determines the blocks in the pack, so attempts that overlap in time may overwrite each other's packs.
-pub(crate) fn get_pack_name(volume_uuid: Uuid, layer: &Layer, pack: &Pack) -> String {
+pub(crate) fn get_pack_name(series: &BackupSeries, layer: &Layer, pack: &Pack) -> String {
     let (Layer { number, snapshot_uuid, .. }, Pack { first_block, end_block, .. }) = (layer, pack);
-    let (prefix, kind) = (get_volume_prefix(volume_uuid), if pack.is_whole { "whole" } else { "changes" });
+    let (prefix, kind) = (get_series_prefix(series), if pack.is_whole { "whole" } else { "changes" });
     format!("{prefix}/packs/{number:010}-{}-{first_block:x}-{end_block:x}-{kind}", snapshot_uuid.simple())
 }
 
@@ -126,7 +129,6 @@ mod schema {
             1 => volume_name: String,
             2 => size_bytes: u64,
             3 => logical_block_size: u32,
-            4 => owner: Option<String>,
             5 => snapshot_uuid: Bytes,
             6 => position: Position,
             7 => created_at_ms: u64,

@@ -6,9 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
-use uuid::Uuid;
 use voldrain_storage::{Extent, ExtentContent};
-use voldrain_types::{BLOCK_SIZE, SequenceNumber};
+use voldrain_types::{BLOCK_SIZE, BackupSeries, SequenceNumber};
 
 use crate::error::{BackupError, Result};
 use crate::manifest::{BackupDescription, Pack, get_pack_name};
@@ -37,19 +36,18 @@ pub struct BackupReader {
 impl BackupReader {
     pub async fn open(
         repository: &Repository,
-        volume_uuid: Uuid,
+        series: &BackupSeries,
         number: u64,
         first_block: u64,
     ) -> Result<Self> {
-        let manifest = repository.read_manifest(volume_uuid, number).await?;
-        let (description, layers) =
-            (manifest.and_then(|manifest| Some((manifest.description?, manifest.layers)))).ok_or_else(
-                || BackupError::UnknownBackup(repository.get_backup_id(volume_uuid, number).to_string()),
-            )?;
+        let manifest = repository.read_manifest(series, number).await?;
+        let (description, layers) = (manifest
+            .and_then(|manifest| Some((manifest.description?, manifest.layers))))
+        .ok_or_else(|| BackupError::UnknownBackup(repository.get_backup_id(series, number).to_string()))?;
         let mut queue = Vec::new();
         for (layer_index, layer) in layers.iter().enumerate() {
             queue.extend(layer.packs.iter().filter(|pack| pack.end_block > first_block).map(|pack| {
-                let name = get_pack_name(volume_uuid, layer, pack);
+                let name = get_pack_name(series, layer, pack);
                 QueuedPack { layer_index, name, pack: pack.clone(), download: None }
             }));
         }

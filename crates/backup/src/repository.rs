@@ -7,13 +7,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
-use uuid::Uuid;
-use voldrain_types::{BackupId, RepositoryConfig};
+use voldrain_types::{BackupId, BackupSeries, OWNER_ROLES, RepositoryConfig, is_valid_owner};
 
 use crate::connection::{Connection, describe_error, open_connection};
 use crate::envelope::{EnvelopeError, ObjectWriter, decode_object};
 use crate::error::{BackupError, Result};
-use crate::manifest::{Manifest, get_manifest_name, get_volume_prefix, parse_object_number};
+use crate::manifest::{
+    Manifest, get_manifest_name, get_owner_prefix, get_series_prefix, parse_object_number,
+};
 
 /// An empty object, whose envelope shows the repository's format version and key.
 const MARKER_NAME: &str = "voldrain-repository";
@@ -41,8 +42,8 @@ impl Repository {
         Ok(repository)
     }
 
-    pub(crate) fn get_backup_id(&self, volume_uuid: Uuid, number: u64) -> BackupId {
-        BackupId { repository: self.name.to_string(), volume_uuid, number }
+    pub(crate) fn get_backup_id(&self, series: &BackupSeries, number: u64) -> BackupId {
+        BackupId { repository: self.name.to_string(), series: series.clone(), number }
     }
 
     /// Returns whether the marker exists.
@@ -139,35 +140,56 @@ impl Repository {
         Ok(())
     }
 
-    /// Returns the name and the size of each object in the volume's `directory`.
-    async fn list_objects(&self, volume_uuid: Uuid, directory: &str) -> Result<BTreeMap<String, u64>> {
-        let prefix = Path::from(format!("{}/{directory}", get_volume_prefix(volume_uuid)));
+    /// Returns the name and the size of each object in `directory` of the series.
+    async fn list_objects(&self, series: &BackupSeries, directory: &str) -> Result<BTreeMap<String, u64>> {
+        let prefix = Path::from(format!("{}/{directory}", get_series_prefix(series)));
         let objects = self.connection.store.list(Some(&prefix));
         let entries = objects.map_ok(|object| (object.location.to_string(), object.size));
         entries.try_collect().await.map_err(|error| self.convert_error(error))
     }
 
-    pub(crate) async fn list_packs(&self, volume_uuid: Uuid) -> Result<BTreeMap<String, u64>> {
-        self.list_objects(volume_uuid, "packs").await
+    pub(crate) async fn list_packs(&self, series: &BackupSeries) -> Result<BTreeMap<String, u64>> {
+        self.list_objects(series, "packs").await
     }
 
     /// The numbers ascend.
-    pub(crate) async fn list_manifests(&self, volume_uuid: Uuid) -> Result<Vec<u64>> {
-        let objects = self.list_objects(volume_uuid, "manifests").await?;
+    pub(crate) async fn list_manifests(&self, series: &BackupSeries) -> Result<Vec<u64>> {
+        let objects = self.list_objects(series, "manifests").await?;
         let mut numbers = Vec::from_iter(objects.keys().filter_map(|name| parse_object_number(name)));
         numbers.sort_unstable();
         Ok(numbers)
     }
 
-    pub(crate) async fn list_volumes(&self) -> Result<Vec<Uuid>> {
-        let listing = self.connection.store.list_with_delimiter(Some(&Path::from("volumes"))).await;
+    async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
+        let listing = self.connection.store.list_with_delimiter(Some(&Path::from(prefix))).await;
         let prefixes = listing.map_err(|error| self.convert_error(error))?.common_prefixes;
-        Ok(prefixes.iter().filter_map(|prefix| prefix.filename()?.parse().ok()).collect())
+        Ok(prefixes.iter().filter_map(|prefix| prefix.filename().map(str::to_owned)).collect())
+    }
+
+    /// Returns the owners that have objects, in ascending order, after `None`.
+    pub(crate) async fn list_owners(&self) -> Result<Vec<Option<String>>> {
+        let mut owners = vec![None];
+        for role in OWNER_ROLES {
+            let identities =
+                self.list_directories(role).await?.into_iter().map(|name| format!("{role}/{name}"));
+            owners.extend(identities.filter(|identity| is_valid_owner(identity)).map(Some));
+        }
+        owners.sort();
+        Ok(owners)
+    }
+
+    /// The result ascends.
+    pub(crate) async fn list_series(&self, owner: Option<&str>) -> Result<Vec<BackupSeries>> {
+        let names = self.list_directories(get_owner_prefix(owner)).await?;
+        let build_series = |volume_uuid| BackupSeries { owner: owner.map(str::to_owned), volume_uuid };
+        let mut series = Vec::from_iter(names.iter().filter_map(|name| name.parse().ok()).map(build_series));
+        series.sort();
+        Ok(series)
     }
 
     /// Returns `None` if it does not exist.
-    pub(crate) async fn read_manifest(&self, volume_uuid: Uuid, number: u64) -> Result<Option<Manifest>> {
-        let name = get_manifest_name(volume_uuid, number);
+    pub(crate) async fn read_manifest(&self, series: &BackupSeries, number: u64) -> Result<Option<Manifest>> {
+        let name = get_manifest_name(series, number);
         match self.read_object(&name, MAX_MANIFEST_BYTES).await {
             Err(BackupError::MissingObject { .. }) => Ok(None),
             result => Manifest::decode(&result?).map(Some).map_err(|error| self.reject_object(&name, error)),
@@ -177,15 +199,15 @@ impl Repository {
     /// Fails with `Superseded` unless `number` follows the volume's newest manifest.
     pub(crate) async fn append_manifest(
         &self,
-        volume_uuid: Uuid,
+        series: &BackupSeries,
         number: u64,
         manifest: &Manifest,
     ) -> Result<()> {
         // A deletion frees a number that is not the newest, so the conditional write alone would admit a late writer.
-        if self.list_manifests(volume_uuid).await?.last().is_some_and(|&newest| newest >= number) {
+        if self.list_manifests(series).await?.last().is_some_and(|&newest| newest >= number) {
             return Err(BackupError::Superseded);
         }
-        let (name, mut writer) = (get_manifest_name(volume_uuid, number), self.create_writer(0));
+        let (name, mut writer) = (get_manifest_name(series, number), self.create_writer(0));
         writer.append_bytes(&manifest.encode());
         self.put_object(&name, writer, PutMode::Create).await.map(drop)
     }

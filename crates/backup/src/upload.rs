@@ -11,9 +11,8 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use object_store::PutMode;
 use tokio_util::task::AbortOnDropHandle;
-use uuid::Uuid;
 use voldrain_storage::{Extent, ExtentContent, SnapshotData, SnapshotRead, SnapshotReadError};
-use voldrain_types::{BLOCK_SIZE, MAX_TRANSFER_BYTES, Position};
+use voldrain_types::{BLOCK_SIZE, BackupSeries, MAX_TRANSFER_BYTES, Position};
 
 use crate::error::{BackupError, Result};
 use crate::manifest::{
@@ -65,7 +64,7 @@ struct SegmentPlan {
 struct Upload {
     repository: Repository,
     source: Arc<dyn SnapshotSource>,
-    volume_uuid: Uuid,
+    series: BackupSeries,
     block_count: u64,
     /// The new layer, without its packs.
     layer: Layer,
@@ -162,7 +161,7 @@ impl Upload {
     }
 
     async fn upload_pack(self: Arc<Self>, pack: Pack) -> Result<Pack> {
-        let name = get_pack_name(self.volume_uuid, &self.layer, &pack);
+        let name = get_pack_name(&self.series, &self.layer, &pack);
         if let Some(&stored_bytes) = self.existing_packs.get(&name) {
             return Ok(Pack { stored_bytes, ..pack });
         }
@@ -211,7 +210,7 @@ fn spawn_task<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static)
 }
 
 fn build_chains(
-    volume_uuid: Uuid,
+    series: &BackupSeries,
     base: &Manifest,
     existing_packs: &BTreeMap<String, u64>,
 ) -> BTreeMap<u64, Chain> {
@@ -222,7 +221,7 @@ fn build_chains(
         *max_block_count = pack.data_block_count.max(*max_block_count);
         chain.data_block_count += pack.data_block_count;
         chain.has_missing_pack |=
-            existing_packs.get(&get_pack_name(volume_uuid, layer, pack)) != Some(&pack.stored_bytes);
+            existing_packs.get(&get_pack_name(series, layer, pack)) != Some(&pack.stored_bytes);
     }
     chains
 }
@@ -231,16 +230,16 @@ impl Repository {
     /// Returns the newest backup if it has `description` already. Without `is_incremental`, it keeps no earlier pack.
     pub async fn upload_backup(
         &self,
-        volume_uuid: Uuid,
+        series: &BackupSeries,
         description: BackupDescription,
         is_incremental: bool,
         source: Arc<dyn SnapshotSource>,
     ) -> Result<Backup> {
         self.create_marker().await?;
-        let base_number = self.list_manifests(volume_uuid).await?.last().copied();
+        let base_number = self.list_manifests(series).await?.last().copied();
         let base = match base_number {
             None => Manifest::default(),
-            Some(number) => match self.read_manifest(volume_uuid, number).await {
+            Some(number) => match self.read_manifest(series, number).await {
                 Err(BackupError::DamagedObject { .. }) => Manifest::default(),
                 result => result?.ok_or(BackupError::Superseded)?,
             },
@@ -248,22 +247,22 @@ impl Repository {
         let number = base_number.unwrap_or(0) + 1;
         let get_identity =
             |description: &BackupDescription| (description.snapshot_uuid, description.request_uuid);
-        if let Some(backup) = Backup::from_manifest(self.get_backup_id(volume_uuid, number - 1), &base)
+        if let Some(backup) = Backup::from_manifest(self.get_backup_id(series, number - 1), &base)
             && get_identity(&backup.description) == get_identity(&description)
         {
             return Ok(backup);
         }
-        let existing_packs = self.list_packs(volume_uuid).await?;
+        let existing_packs = self.list_packs(series).await?;
         let base_position = (base.description.as_ref().map(|base| base.position))
             .filter(|position| is_incremental && position.sequence <= description.position.sequence);
         let upload = Arc::new(Upload {
             repository: self.clone(),
             source,
-            volume_uuid,
+            series: series.clone(),
             block_count: description.size_bytes / BLOCK_SIZE as u64,
             layer: Layer { number, snapshot_uuid: description.snapshot_uuid, packs: Vec::new() },
             base_position,
-            chains: build_chains(volume_uuid, &base, &existing_packs),
+            chains: build_chains(series, &base, &existing_packs),
             existing_packs,
         });
         let (packs, whole_segments) = upload.upload_segments().await?;
@@ -274,16 +273,16 @@ impl Repository {
         layers.push(Layer { packs, ..upload.layer.clone() });
         layers.retain(|layer| !layer.packs.is_empty());
         let manifest = Manifest { description: Some(description), layers };
-        self.append_manifest(volume_uuid, number, &manifest).await?;
+        self.append_manifest(series, number, &manifest).await?;
         // A write that was delayed for long may have taken the number of a deleted backup, after its packs were collected.
-        if self.list_manifests(volume_uuid).await?.last().is_some_and(|&newest| newest > number) {
-            let chains = build_chains(volume_uuid, &manifest, &self.list_packs(volume_uuid).await?);
+        if self.list_manifests(series).await?.last().is_some_and(|&newest| newest > number) {
+            let chains = build_chains(series, &manifest, &self.list_packs(series).await?);
             if chains.values().any(|chain| chain.has_missing_pack) {
-                self.delete_objects(vec![get_manifest_name(volume_uuid, number)]).await?;
+                self.delete_objects(vec![get_manifest_name(series, number)]).await?;
             }
             return Err(BackupError::Superseded);
         }
-        Ok(Backup::from_manifest(self.get_backup_id(volume_uuid, number), &manifest)
+        Ok(Backup::from_manifest(self.get_backup_id(series, number), &manifest)
             .expect("it has a description"))
     }
 }

@@ -117,6 +117,11 @@ pub enum Output {
     Shards(ShardCommand),
     /// The additional disks that the shards may use, with the claims to save on them before they hold a replica.
     AdmittedDisks(Vec<DiskClaim>),
+    /// Carry out the query, then call `handle_repository_answer`.
+    QueryRepository {
+        request_id: u64,
+        query: voldrain_types::RepositoryQuery,
+    },
     /// Carry out the write, then call `handle_save_result`.
     Save(Save),
     /// One line for the service manager.
@@ -225,6 +230,11 @@ impl NodeCore {
 
     pub fn handle_protection_status(&mut self, status: voldrain_types::ProtectionStatus) {
         self.outbox.add_protection_status(status);
+        self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
+    }
+
+    pub fn handle_repository_answer(&mut self, request_id: u64, answer: voldrain_types::RepositoryAnswer) {
+        self.outbox.add_command_result(NodeMessage::RepositoryAnswered { request_id, answer });
         self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
     }
 

@@ -98,6 +98,9 @@ impl NodeCore {
                 );
                 self.outputs.extend(self.streams.get_followed().map(Output::Transmit));
             }
+            ControllerMessage::QueryRepository { request_id, query } => {
+                self.outputs.push_back(Output::QueryRepository { request_id, query })
+            }
             ControllerMessage::ShutdownPermitted => self.shutdown.permit(&mut self.outputs),
             ControllerMessage::AdvanceGeneration => self.identity.advance_generation(),
             message => self.inventory.enqueue_message(message)?,

@@ -175,6 +175,7 @@ impl Reconciler {
         self.cluster.work.changed_nodes.extend(stopping.map(|node| node.record.id));
         self.outputs.extend(self.commands.verifications.expire(self.cluster.now));
         self.outputs.extend(self.commands.allocations.expire_queries(self.cluster.now));
+        self.outputs.extend(self.commands.repositories.expire_queries(&self.cluster));
         self.host_access.advance_initiators(&mut self.cluster);
         self.start_background_work();
         self.host_access.finish_rotations(&mut self.cluster);

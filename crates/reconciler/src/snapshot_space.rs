@@ -12,7 +12,7 @@ use crate::state::{ClusterState, Priority, Volume, describe_disk};
 use crate::validation::quote_text;
 
 /// Returns the space of the snapshots that users see, or `None` without any.
-fn sum_used_bytes(volume: &Volume) -> Option<u64> {
+pub(crate) fn sum_used_bytes(volume: &Volume) -> Option<u64> {
     let statuses =
         volume.observed.snapshots.iter().flatten().filter(|status| status.snapshot.kind.is_listed());
     statuses.map(|status| status.used_bytes).reduce(u64::saturating_add)
@@ -49,7 +49,7 @@ pub(crate) fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
     }
 }
 
-/// A quota counts only the sizes of volumes, so the size bounds the `snapshot_space` that a `volumes` identity sets.
+/// Keeps a `volumes` identity from reserving a disk's capacity for a small volume.
 pub(crate) fn check_requested_space(actor: &str, spec: &VolumeSpec) -> Result<(), ApiError> {
     if actor.starts_with(SCOPED_IDENTITY_PREFIX)
         && spec.snapshot_space.is_some_and(|space| space.0 > spec.size.0)

@@ -342,6 +342,12 @@ pub fn read_expiry_times(path: &Path) -> Result<Vec<u64>, CredentialsError> {
         .collect()
 }
 
+/// Returns the identity of the first certificate in the PEM file `path`, even if that has expired.
+pub fn read_identity(path: &Path) -> Result<Identity, CredentialsError> {
+    let certificate = &parse_certificates(&read_file(path)?, path)?[0];
+    Identity::from_certificate(certificate).map_err(|error| build_invalid_error(path, error))
+}
+
 /// Returns the subject that revokes the first certificate in the PEM file `path`.
 pub fn read_key_hash(path: &Path) -> Result<String, CredentialsError> {
     let certificate = &parse_certificates(&read_file(path)?, path)?[0];

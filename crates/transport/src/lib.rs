@@ -26,7 +26,7 @@ pub use authority::{
 };
 pub use config_file::{ConfigFileError, read_config_file, resolve_config_path};
 pub use credentials::{
-    ClientAuthentication, Credentials, CredentialsError, read_expiry_times, read_key_hash,
+    ClientAuthentication, Credentials, CredentialsError, read_expiry_times, read_identity, read_key_hash,
 };
 pub use directory::{CertificateDirectory, CertificateSummary};
 pub use expiry::get_unix_time_ms;

@@ -12,6 +12,10 @@ use crate::{
 
 const DEFAULT_SNAPSHOT_SPACE_DIVISOR: u64 = 5;
 
+pub fn get_default_snapshot_space(size_bytes: u64) -> u64 {
+    size_bytes / DEFAULT_SNAPSHOT_SPACE_DIVISOR
+}
+
 /// What the target may assume about a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -220,7 +224,7 @@ impl VolumeRecord {
 
     /// Returns what the first snapshot reserves on each replica, and what scheduled snapshots may take together.
     pub fn get_snapshot_space(&self) -> u64 {
-        self.snapshot_use.space_bytes.unwrap_or(self.size_bytes / DEFAULT_SNAPSHOT_SPACE_DIVISOR)
+        self.snapshot_use.space_bytes.unwrap_or(get_default_snapshot_space(self.size_bytes))
     }
 
     /// Returns the capacity that a full replica takes.

@@ -1,7 +1,7 @@
 //! Times the import, export, backup and restore of one incompressible volume. docs/benchmarks.md has the results.
 //!
 //! `VOLUME_MIB` is its size, and `TMPDIR` decides the medium. The repository is encrypted, and is a directory unless
-//! `VOLDRAIN_SEAWEEDFS` is set.
+//! `VOLDRAIN_SEAWEEDFS` is set. `S3_TLS` then selects HTTPS.
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/cli/harness.rs"]
@@ -79,8 +79,8 @@ async fn main() {
     let workspace = Workspace::new().await;
     workspace.write_file("key", "5a".repeat(32));
     let (_server, options) = if std::env::var_os("VOLDRAIN_SEAWEEDFS").is_some() {
-        let (server, options) = s3_server::start_server(&workspace).await;
-        (Some(server), options)
+        let server = s3_server::Server::start(&workspace, std::env::var_os("S3_TLS").is_some()).await;
+        (Some(server.process), server.cluster_options)
     } else {
         (None, format!("--repository r=file://{}", workspace.get_path("backups").display()))
     };

@@ -33,7 +33,7 @@ pub enum DeleteCommand {
         #[arg(value_name = "VOLUME@NAME", value_parser = parse_snapshot_reference)]
         name: String,
     },
-    /// Delete a backup from its repository, and the data that no other backup needs. It needs no cluster
+    /// Delete a backup from its repository, and the data that no other backup needs
     Backup {
         /// As `get backups` prints it
         id: voldrain_types::BackupId,
@@ -94,7 +94,7 @@ fn parse_snapshot_reference(text: &str) -> Result<String, String> {
 impl DeleteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         if let Self::Backup { id } = &self {
-            let deletion = crate::volume_backups::delete_backup(context, id).await?;
+            let deletion = crate::backup_catalog::delete_backup(context, id).await?;
             return print_deletion(context, "backup", &id.to_string(), deletion);
         }
         let client = context.create_client()?;

@@ -89,10 +89,10 @@ pub enum GetCommand {
         #[arg(long)]
         volume: Option<String>,
     },
-    /// The backups in a repository, oldest first. It reads the repository itself, and needs no cluster
+    /// The backups in a repository, oldest first. It needs no cluster if the client configuration has the repository
     #[command(alias = "backup")]
     Backups {
-        /// A table [repositories.NAME] in the client configuration
+        /// A table [repositories.NAME] in the client's or the nodes' configuration
         #[arg(long, value_name = "NAME")]
         repository: String,
         /// Only those of volumes with this name
@@ -181,7 +181,7 @@ define_table!(Orphan, |orphan| {
 impl GetCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         if let Self::Backups { repository, volume } = &self {
-            return crate::volume_backups::list_backups(context, repository, volume.as_deref()).await;
+            return crate::backup_catalog::list_backups(context, repository, volume.as_deref()).await;
         }
         let client = context.create_client()?;
         let output = context.output;

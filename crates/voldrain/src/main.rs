@@ -4,6 +4,7 @@
 //! 2 for wrong usage and 3 for not complete or not safe.
 
 mod backup;
+mod backup_catalog;
 mod certificate;
 mod cluster;
 mod command;

@@ -41,7 +41,7 @@ pub enum OwnershipCommand {
         owner: String,
         #[arg(long, value_name = "COUNT")]
         max_volumes: Option<u64>,
-        /// The most that the sizes of its volumes may add up to
+        /// The most that the sizes and the snapshot spaces of its volumes may add up to
         #[arg(long, value_name = "SIZE", value_parser = parse_size)]
         max_size: Option<Size>,
     },
@@ -78,5 +78,6 @@ define_table!(Quota, |quota| {
     "VOLUMES" => quota.volume_count,
     "MAX-VOLUMES" => format_list(quota.max_volumes.map(|count| count.to_string())),
     "SIZE" => format_size(quota.size_bytes),
+    "SNAPSHOTS" => format_size(quota.snapshot_bytes),
     "MAX-SIZE" => format_list(quota.max_size_bytes.map(format_size)),
 });

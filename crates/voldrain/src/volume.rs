@@ -8,13 +8,14 @@ use voldrain_api::{
     RevertRequest, SetVolumeRequest, Size, SnapshotRequest, UpdateScope, Volume, VolumeSource, VolumeSpec,
 };
 
+use crate::backup_catalog::complete_restores;
 use crate::context::{Context, WaitOptions, parse_size};
 use crate::fill::wait_for_fills;
 use crate::manifest::read_manifest;
 use crate::moves::wait_for_move;
 use crate::output::{format_list, format_rows, print_message};
 use crate::verify::verify_volumes;
-use crate::volume_backups::{ScheduleArguments, complete_restores};
+use crate::volume_backups::ScheduleArguments;
 
 const APPLY_EXAMPLE: &str = "\
 Example manifest. Only name and size are required:

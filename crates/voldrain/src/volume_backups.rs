@@ -1,18 +1,10 @@
-//! `backup volume`, and the commands that read a repository themselves and so need no cluster.
+//! `backup volume`, and the flags and fields of schedules.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail};
-use futures::TryStreamExt;
-use serde::Serialize;
 use uuid::Uuid;
-use voldrain_api::{
-    BackupSummary, BackupVolumeRequest, Client, ClientConfig, Deletion, ErrorKind, Interval, Schedules,
-    Volume, VolumeSource, VolumeSpec,
-};
-use voldrain_backup::{Backup, BackupError, Repository};
-use voldrain_types::BackupId;
+use voldrain_api::{BackupSummary, BackupVolumeRequest, Client, ErrorKind, Interval, Schedules, Volume};
 
 use crate::Incomplete;
 use crate::context::{Context, parse_duration};
@@ -20,7 +12,6 @@ use crate::output::{format_boolean, format_size, format_time, print_message};
 use crate::progress::Progress;
 use crate::tables::define_table;
 
-const LOOKUP_CONCURRENCY: usize = 16;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The backup needs no controller, so the command outlasts their absence for this long.
@@ -190,112 +181,4 @@ pub fn describe_protection(protection: &voldrain_api::Protection) -> Vec<(&'stat
         ("Schedule error", protection.message.clone()),
     ];
     fields.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
-}
-
-pub async fn open_repository(context: &Context, name: &str) -> Result<Repository> {
-    let path = context.get_config_path()?;
-    let config = ClientConfig::load(&path)?.repositories.remove(name);
-    let config = config.with_context(|| format!("{} has no table [repositories.{name}]", path.display()))?;
-    Ok(Repository::open(name, &config).await?)
-}
-
-/// Gives each new volume that restores a backup its size and logical block size, if the client can read the repository.
-pub async fn complete_restores(context: &Context, client: &Client, specs: &mut [VolumeSpec]) -> Result<()> {
-    let (mut restores, mut repositories) = (Vec::new(), BTreeMap::new());
-    let configs = ClientConfig::load(&context.get_config_path()?)?.repositories;
-    for spec in specs {
-        let Some(VolumeSource::Backup(text)) = &spec.source else { continue };
-        let id: BackupId =
-            text.parse().map_err(anyhow::Error::msg).with_context(|| format!("volume {}", spec.name))?;
-        let Some(config) = configs.get(&id.repository) else { continue };
-        if !repositories.contains_key(&id.repository) {
-            repositories.insert(id.repository.clone(), Repository::open(&id.repository, config).await?);
-        }
-        restores.push(Ok((spec, id)));
-    }
-    let complete_spec = async |(spec, id): (&mut VolumeSpec, BackupId)| {
-        match client.get_volume(&spec.name).await {
-            Err(error) if error.get_kind() == Some(ErrorKind::NotFound) => {}
-            result => return Ok(result.map(drop)?),
-        }
-        let backup = repositories[&id.repository].find_backup(id.volume_uuid, id.number).await?;
-        let backup = backup.ok_or_else(|| BackupError::UnknownBackup(id.to_string()))?.description;
-        let (name, block_size) = (&spec.name, backup.logical_block_size);
-        if spec.size.0 == 0 {
-            spec.size.0 = backup.size_bytes;
-        } else if spec.size.0 < backup.size_bytes {
-            let [size, needed] = [spec.size.0, backup.size_bytes].map(format_size);
-            bail!("volume {name}: its size of {size} is below the {needed} of backup {id}");
-        }
-        if *spec.logical_block_size.get_or_insert(block_size) != block_size {
-            bail!("volume {name}: logical_block_size must be {block_size}, like that of backup {id}");
-        }
-        Ok(())
-    };
-    futures::stream::iter(restores).try_for_each_concurrent(LOOKUP_CONCURRENCY, complete_spec).await
-}
-
-#[derive(Serialize)]
-struct BackupRow {
-    id: String,
-    volume: String,
-    created_at_ms: u64,
-    size_bytes: u64,
-    logical_block_size: u32,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    owner: Option<String>,
-    scheduled: bool,
-    changed_bytes: u64,
-    uploaded_bytes: u64,
-    /// What a restore downloads.
-    stored_bytes: u64,
-}
-
-define_table!(BackupRow, |backup| {
-    "ID" => backup.id,
-    "VOLUME" => backup.volume,
-    "CREATED" => format_time(backup.created_at_ms),
-    "SIZE" => format_size(backup.size_bytes),
-    "UPLOADED" => format_size(backup.uploaded_bytes),
-    "STORED" => format_size(backup.stored_bytes),
-    "SCHEDULED" => format_boolean(backup.scheduled),
-});
-
-impl From<Backup> for BackupRow {
-    fn from(Backup { id, description, changed_bytes, uploaded_bytes, stored_bytes }: Backup) -> Self {
-        Self {
-            id: id.to_string(),
-            volume: description.volume_name,
-            created_at_ms: description.created_at_ms,
-            size_bytes: description.size_bytes,
-            logical_block_size: description.logical_block_size,
-            // Without TLS the owner is no identity, and a manifest could not name it.
-            owner: description.owner.filter(|owner| owner.contains('/')),
-            scheduled: description.request_uuid.is_none(),
-            changed_bytes,
-            uploaded_bytes,
-            stored_bytes,
-        }
-    }
-}
-
-/// Prints the intact backups even if it fails because of damaged ones.
-pub async fn list_backups(context: &Context, repository: &str, volume: Option<&str>) -> Result<()> {
-    let listing = open_repository(context, repository).await?.list_backups(volume).await?;
-    context.output.print_rows(&Vec::from_iter(listing.backups.into_iter().map(BackupRow::from)))?;
-    for (id, error) in &listing.damaged_backups {
-        print_message(format!("backup {id}: {error}"));
-    }
-    match listing.damaged_backups.len() {
-        0 => Ok(()),
-        count => bail!("the listing lacks {count} damaged backups; `voldrain delete backup` removes them"),
-    }
-}
-
-pub async fn delete_backup(context: &Context, id: &BackupId) -> Result<Deletion> {
-    let repository = open_repository(context, &id.repository).await?;
-    let existed = repository.delete_backup(id.volume_uuid, id.number).await?;
-    let result = repository.collect_garbage(id.volume_uuid).await;
-    result.with_context(|| format!("the backup {id} is gone, but its space is not freed"))?;
-    Ok(Deletion { existed, ..Deletion::default() })
 }

@@ -229,6 +229,14 @@ impl Client {
         self.call_route(Method::DELETE, &["volumes", name, "backup"], |request| request).await
     }
 
+    pub async fn list_backup_page(&self, query: &BackupQuery) -> Result<BackupPage> {
+        self.get_json(&["backups"], query).await
+    }
+
+    pub async fn delete_backup(&self, query: &DeleteBackupQuery) -> Result<Deletion> {
+        self.call_route(Method::DELETE, &["backups"], |request| request.query(query)).await
+    }
+
     pub async fn recover_volume(&self, name: &str, request: &RecoverRequest) -> Result<Volume> {
         self.post_json(&["volumes", name, "recover"], request).await
     }

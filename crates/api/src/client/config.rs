@@ -18,7 +18,7 @@ pub struct ClientConfig {
     /// Required with `https` endpoints.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsFiles>,
-    /// For the commands that read backups themselves. The names must be those that the nodes use.
+    /// With a table, commands read that repository themselves, and not through a node. The names must be those that the nodes use.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub repositories: BTreeMap<String, voldrain_types::RepositoryConfig>,
 }
@@ -33,6 +33,13 @@ impl ClientConfig {
         }
         config.repositories.values_mut().for_each(|repository| repository.resolve_paths(path));
         Ok(config)
+    }
+
+    /// Returns the identity in the certificate. There is none without `tls`.
+    pub fn read_identity(&self) -> Result<Option<String>, ClientError> {
+        let identity = self.tls.as_ref().map(|tls| voldrain_transport::read_identity(&tls.certificate_file));
+        let identity = identity.transpose().map_err(|error| ClientError::Config(error.to_string()))?;
+        Ok(identity.map(|identity| identity.to_string()))
     }
 
     /// Returns the host of each endpoint.

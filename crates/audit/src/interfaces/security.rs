@@ -26,7 +26,7 @@ fn list_allowed_changes(identity: &str) -> Vec<&'static str> {
              rollouts/{label}/actions volume/move volume/move-replica volume/verify"
         }
         "volumes/local" => {
-            "apply volumes volume volume/grow volume/attach volume/detach volume/verify \
+            "apply backups volumes volume volume/grow volume/attach volume/detach volume/verify \
              volume/allocation volume/backup volume/start-transfer volume/end-transfer volume/revert snapshots snapshots/{name}"
         }
         _ => "",

@@ -112,7 +112,7 @@ impl VolumeTask {
             status.outcome = Some(RequestOutcome { uuid: request.uuid, backup, error })
         });
         if let Ok((repository, backup)) = result
-            && let Err(error) = repository.collect_garbage(backup.id.volume_uuid).await
+            && let Err(error) = repository.collect_garbage(&backup.id.series).await
         {
             tracing::warn!(volume = backup.description.volume_name, %error, "cannot delete unused packs");
         }
@@ -144,7 +144,11 @@ impl VolumeTask {
                 let _permit = self.shared.lookup_permits.acquire().await;
                 let repository = self.shared.config.open_repository(name).await?;
                 state.newest = record_backup(
-                    repository.find_newest_backup(uuid, |backup| backup.request_uuid.is_none()).await?,
+                    repository
+                        .find_newest_backup(&self.get_view().get_series(), |backup| {
+                            backup.request_uuid.is_none()
+                        })
+                        .await?,
                 );
                 return Ok(0);
             };
@@ -156,9 +160,10 @@ impl VolumeTask {
             }
             if let Some(result) = self.run_job(&Job::Scheduled { repository: name.to_owned() }).await {
                 let (repository, backup) = result?;
+                let series = backup.id.series.clone();
                 state.newest = record_backup(Some(backup));
-                repository.expire_backups(uuid, schedule.retained_count as usize).await?;
-                repository.collect_garbage(uuid).await?;
+                repository.expire_backups(&series, schedule.retained_count as usize).await?;
+                repository.collect_garbage(&series).await?;
             }
             Ok(0)
         };
@@ -226,7 +231,7 @@ impl VolumeTask {
         let (view, request_uuid) = (self.get_view(), job.get_request().map(|request| request.uuid));
         // An earlier target may have finished it, and deleted its snapshot.
         if request_uuid.is_some()
-            && let Some(newest) = repository.find_newest_backup(view.record.uuid, |_| true).await?
+            && let Some(newest) = repository.find_newest_backup(&view.get_series(), |_| true).await?
             && newest.description.request_uuid == request_uuid
         {
             return Ok((repository, newest));
@@ -236,7 +241,6 @@ impl VolumeTask {
             volume_name: view.record.name.clone(),
             size_bytes: snapshot.size_bytes,
             logical_block_size: view.record.logical_block_size,
-            owner: view.get_protection().owner.clone(),
             snapshot_uuid: snapshot.uuid,
             position: snapshot.get_position(),
             created_at_ms: snapshot.created_at_ms,
@@ -245,7 +249,9 @@ impl VolumeTask {
         let source =
             Arc::new(TargetSource { task: self.clone(), next_report_at: Mutex::new(Instant::now()) });
         let is_incremental = job.get_request().is_none_or(|request| !request.is_full);
-        let backup = repository.upload_backup(view.record.uuid, description, is_incremental, source).await?;
+        // The owner is read after the snapshot, so that a former owner gets no data of its successor.
+        let series = self.get_view().get_series();
+        let backup = repository.upload_backup(&series, description, is_incremental, source).await?;
         Ok((repository, backup))
     }
 }

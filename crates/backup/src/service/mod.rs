@@ -19,17 +19,20 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 use voldrain_storage::{SnapshotData, SnapshotRead, SnapshotReadError};
 use voldrain_types::{
-    FillError, Protection, ProtectionStatus, RepositoryConfig, Snapshot, SnapshotChange, SnapshotKind,
-    SnapshotList, SnapshotOutcome, VolumeId, VolumeRecord,
+    BackupSeries, FillError, Protection, ProtectionStatus, RepositoryAnswer, RepositoryConfig,
+    RepositoryQuery, Snapshot, SnapshotChange, SnapshotKind, SnapshotList, SnapshotOutcome, VolumeId,
+    VolumeRecord, is_valid_owner,
 };
 
 pub use self::restores::RestoreRead;
 use self::source::RateLimiter;
-use crate::{BackupError, Repository};
+use crate::{BackupError, Repository, get_repository_name};
 
 const MAX_CONCURRENT_BACKUPS: usize = 2;
 const MAX_CONCURRENT_RESTORES: usize = 2;
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
+/// The controller waits longer. The next backup or deletion frees the space that an interrupted deletion has left.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(90);
 /// A longer sleep could miss a step of the clock.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
 
@@ -87,6 +90,12 @@ struct VolumeView {
 impl VolumeView {
     fn get_protection(&self) -> Arc<Protection> {
         self.record.protection.clone().unwrap_or_default()
+    }
+
+    fn get_series(&self) -> BackupSeries {
+        // Without TLS, the owner is no identity.
+        let owner = self.get_protection().owner.clone().filter(|owner| is_valid_owner(owner));
+        BackupSeries { owner, volume_uuid: self.record.uuid }
     }
 
     fn iter_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
@@ -192,6 +201,27 @@ impl ProtectionService {
             (sender, AbortOnDropHandle::new(task))
         });
         _ = sender.send((volume.view.borrow().record.clone(), read));
+    }
+
+    /// The controller bounds the number of queries, and has checked their owners.
+    pub fn answer_query(
+        &self,
+        query: RepositoryQuery,
+        send_answer: impl FnOnce(RepositoryAnswer) + Send + 'static,
+    ) {
+        let shared = self.shared.clone();
+        (self.get_runtime)().spawn(async move {
+            let find_answer = async {
+                shared.config.open_repository(&get_repository_name(&query)?).await?.answer_query(&query).await
+            };
+            let result = tokio::time::timeout(QUERY_TIMEOUT, find_answer).await;
+            let result =
+                result.map_err(|_| format!("the repository has not answered within {QUERY_TIMEOUT:?}"));
+            let result = result.and_then(|result| result.map_err(|error| error.to_string()));
+            send_answer(
+                result.unwrap_or_else(|error| RepositoryAnswer { error: Some(error), ..Default::default() }),
+            );
+        });
     }
 
     /// Call it once the volume's target is not on this node.

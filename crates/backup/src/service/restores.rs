@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::{SemaphorePermit, mpsc};
 use tokio::time::timeout;
 use voldrain_storage::SnapshotData;
-use voldrain_types::{BLOCK_SIZE, FillError, RestoreSource, VolumeRecord};
+use voldrain_types::{BLOCK_SIZE, BackupId, FillError, VolumeRecord};
 
 use super::Shared;
 use crate::{BackupDescription, BackupError, BackupReader};
@@ -19,7 +19,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct RestoreRead {
-    /// The text of a `RestoreSource`.
+    /// The text of a `BackupId`.
     pub source: String,
     pub blocks: Range<u64>,
     pub send_reply: Box<dyn FnOnce(Result<SnapshotData, FillError>) + Send>,
@@ -37,17 +37,9 @@ impl From<BackupError> for FillError {
     }
 }
 
-fn check_destination(
-    source: &RestoreSource,
-    backup: &BackupDescription,
-    record: &VolumeRecord,
-) -> Result<(), String> {
-    let (id, BackupDescription { size_bytes, logical_block_size, .. }) = (&source.backup, backup);
-    if let Some((required, owner)) = source.required_owner.as_ref().zip(backup.owner.as_ref())
-        && required != owner
-    {
-        Err(format!("{required} may not use backup {id}, which belongs to {owner}"))
-    } else if *size_bytes > record.size_bytes {
+fn check_destination(id: &BackupId, backup: &BackupDescription, record: &VolumeRecord) -> Result<(), String> {
+    let BackupDescription { size_bytes, logical_block_size, .. } = backup;
+    if *size_bytes > record.size_bytes {
         Err(format!("backup {id} has {size_bytes} bytes, and the volume only {}", record.size_bytes))
     } else if *logical_block_size != record.logical_block_size {
         Err(format!("backup {id} needs a volume with logical_block_size {logical_block_size}"))
@@ -63,15 +55,14 @@ async fn open_restore<'a>(
     first_block: u64,
 ) -> Result<OpenRestore<'a>, FillError> {
     let build_final_error = |message| FillError { message, is_final: true };
-    let source: RestoreSource = text.parse().map_err(build_final_error)?;
+    let id: BackupId = text.parse().map_err(build_final_error)?;
     let Ok(Ok(permit)) = timeout(PERMIT_TIMEOUT, shared.restore_permits.acquire()).await else {
         let message = format!("it waits for other restores on node {}", shared.config.node_name);
         return Err(FillError { message, is_final: false });
     };
-    let repository = shared.config.open_repository(&source.backup.repository).await?;
-    let reader =
-        BackupReader::open(&repository, source.backup.volume_uuid, source.backup.number, first_block).await?;
-    check_destination(&source, &reader.description, record).map_err(build_final_error)?;
+    let repository = shared.config.open_repository(&id.repository).await?;
+    let reader = BackupReader::open(&repository, &id.series, id.number, first_block).await?;
+    check_destination(&id, &reader.description, record).map_err(build_final_error)?;
     Ok(OpenRestore { source: text.to_owned(), reader, _permit: permit })
 }
 

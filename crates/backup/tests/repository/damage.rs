@@ -4,6 +4,7 @@ use voldrain_backup::{BackupError, Repository};
 use voldrain_types::RepositoryConfig;
 
 use crate::fixture::*;
+use crate::owners::list_page;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn changed_truncated_foreign_or_missing_object_is_named() {
@@ -44,12 +45,13 @@ async fn damaged_manifest_is_listed_and_prevents_only_the_garbage_collection() {
     fixture.back_up_volume(&mut volume).await;
     fs::write(&fixture.list_files("manifests")[0], "").unwrap();
     fixture.back_up_volume(&mut volume).await;
-    let listing = fixture.repository.list_backups(Some("db")).await.unwrap();
-    assert_eq!((listing.backups.len(), listing.damaged_backups[0].0.number), (1, 1));
-    assert!(fixture.repository.list_backups(Some("other")).await.unwrap().backups.is_empty());
-    assert!(fixture.repository.collect_garbage(VOLUME_UUID).await.is_err());
-    assert_eq!(fixture.repository.delete_backup(VOLUME_UUID, 1).await, Ok(true));
-    fixture.repository.collect_garbage(VOLUME_UUID).await.unwrap();
+    let listing = list_page(&fixture, None, Some("db"), None).await;
+    assert_eq!((listing.backups.len(), listing.damage_messages.len()), (1, 1));
+    assert!(listing.damage_messages[0].starts_with(&format!("backup r:{}/1:", *SERIES)));
+    assert!(list_page(&fixture, None, Some("other"), None).await.backups.is_empty());
+    assert!(fixture.repository.collect_garbage(&SERIES).await.is_err());
+    assert_eq!(fixture.repository.delete_backup(&SERIES, 1).await, Ok(true));
+    fixture.repository.collect_garbage(&SERIES).await.unwrap();
     assert_eq!(fixture.list_files("packs").len(), 1);
 }
 

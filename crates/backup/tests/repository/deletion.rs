@@ -15,9 +15,9 @@ async fn deleting_all_backups_frees_all_packs_and_reuses_no_number() {
         fixture.back_up_volume(&mut volume).await;
     }
     for (number, existed) in [(2, true), (2, false), (3, false), (1, true)] {
-        assert_eq!(fixture.repository.delete_backup(VOLUME_UUID, number).await, Ok(existed));
+        assert_eq!(fixture.repository.delete_backup(&SERIES, number).await, Ok(existed));
     }
-    fixture.repository.collect_garbage(VOLUME_UUID).await.unwrap();
+    fixture.repository.collect_garbage(&SERIES).await.unwrap();
     assert_eq!((fixture.list_numbers().await.len(), fixture.list_files("packs").len()), (0, 0));
     assert!(matches!(fixture.read_backup(3, 0).await, Err(BackupError::UnknownBackup(_))));
     assert_eq!(fixture.back_up_volume(&mut volume).await.0.id.number, 4);
@@ -41,9 +41,9 @@ async fn upload_is_superseded_if_its_base_is_deleted_or_its_number_was_used() {
                 volume.write_blocks(0..100);
                 fixture.back_up_volume(&mut volume).await;
             }
-            fixture.repository.delete_backup(VOLUME_UUID, 1).await.unwrap();
-            fixture.repository.delete_backup(VOLUME_UUID, 2).await.unwrap();
-            fixture.repository.collect_garbage(VOLUME_UUID).await.unwrap();
+            fixture.repository.delete_backup(&SERIES, 1).await.unwrap();
+            fixture.repository.delete_backup(&SERIES, 2).await.unwrap();
+            fixture.repository.collect_garbage(&SERIES).await.unwrap();
             snapshot.read_permits.add_permits(100);
         };
         assert_eq!(
@@ -62,13 +62,13 @@ async fn retention_keeps_the_newest_scheduled_backups_and_all_requested_ones() {
     volume.write_blocks(0..10);
     let snapshot = volume.take_snapshot();
     let description = BackupDescription { request_uuid: Some(Uuid::max()), ..snapshot.build_description() };
-    fixture.repository.upload_backup(VOLUME_UUID, description, true, snapshot.clone()).await.unwrap();
+    fixture.repository.upload_backup(&SERIES, description, true, snapshot.clone()).await.unwrap();
     for _ in 0..4 {
         volume.write_blocks(0..10);
         fixture.back_up_volume(&mut volume).await;
     }
-    fixture.repository.expire_backups(VOLUME_UUID, 2).await.unwrap();
-    fixture.repository.collect_garbage(VOLUME_UUID).await.unwrap();
+    fixture.repository.expire_backups(&SERIES, 2).await.unwrap();
+    fixture.repository.collect_garbage(&SERIES).await.unwrap();
     assert_eq!((fixture.list_numbers().await, fixture.list_files("packs").len()), (vec![1, 4, 5], 3));
     assert!(fixture.read_backup(1, 0).await.unwrap() == snapshot.get_contents());
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -14,9 +14,10 @@ use tokio::sync::Semaphore;
 use uuid::Uuid;
 use voldrain_backup::{Backup, BackupDescription, BackupError, BackupReader, Repository, SnapshotSource};
 use voldrain_storage::{Extent, ExtentContent, SnapshotData, SnapshotRead, SnapshotReadError};
-use voldrain_types::{BLOCK_SIZE, Position, RepositoryConfig, SequenceNumber};
+use voldrain_types::{BLOCK_SIZE, BackupSeries, Position, RepositoryConfig, SequenceNumber};
 
-pub const VOLUME_UUID: Uuid = Uuid::from_u128(1);
+pub static SERIES: LazyLock<BackupSeries> =
+    LazyLock::new(|| BackupSeries { owner: Some("volumes/billing".into()), volume_uuid: Uuid::from_u128(1) });
 pub const SEGMENT_BLOCK_COUNT: u64 = 1 << 18;
 pub const BLOCK_COUNT: u64 = 3 * SEGMENT_BLOCK_COUNT + 5;
 
@@ -138,7 +139,7 @@ impl Fixture {
     }
 
     pub async fn upload_snapshot(&self, snapshot: &Arc<Snapshot>) -> Result<Backup, BackupError> {
-        self.repository.upload_backup(VOLUME_UUID, snapshot.build_description(), true, snapshot.clone()).await
+        self.repository.upload_backup(&SERIES, snapshot.build_description(), true, snapshot.clone()).await
     }
 
     /// Also checks that the backup has the volume's contents.
@@ -150,7 +151,7 @@ impl Fixture {
     }
 
     pub async fn read_backup(&self, number: u64, first_block: u64) -> Result<Contents, BackupError> {
-        let mut reader = BackupReader::open(&self.repository, VOLUME_UUID, number, first_block).await?;
+        let mut reader = BackupReader::open(&self.repository, &SERIES, number, first_block).await?;
         let mut contents = Contents::new();
         while reader.get_next_block() < BLOCK_COUNT {
             let start = reader.get_next_block();
@@ -165,7 +166,7 @@ impl Fixture {
 
     /// `kind` is `packs` or `manifests`.
     pub fn list_files(&self, kind: &str) -> Vec<PathBuf> {
-        let entries = self.directory.path().join(format!("volumes/{VOLUME_UUID}/{kind}")).read_dir();
+        let entries = self.directory.path().join(format!("{}/{kind}", *SERIES)).read_dir();
         let mut paths = Vec::from_iter(entries.into_iter().flatten().map(|entry| entry.unwrap().path()));
         // Such a file is not complete yet.
         paths.retain(|path| !path.to_str().unwrap().contains('#'));
@@ -180,7 +181,7 @@ impl Fixture {
 
     pub async fn list_numbers(&self) -> Vec<u64> {
         self.repository
-            .list_backups(None)
+            .list_backups(&SERIES)
             .await
             .unwrap()
             .backups

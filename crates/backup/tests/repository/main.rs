@@ -3,5 +3,6 @@
 mod damage;
 mod deletion;
 mod fixture;
+mod owners;
 mod released;
 mod uploads;

@@ -26,8 +26,8 @@ async fn random_backups_and_deletions_keep_every_remaining_backup_whole() {
             backups.push(fixture.back_up_volume(&mut volume).await);
             if random.random_ratio(1, 2) {
                 let (backup, _) = backups.remove(random.random_range(0..backups.len()));
-                assert_eq!(fixture.repository.delete_backup(VOLUME_UUID, backup.id.number).await, Ok(true));
-                fixture.repository.collect_garbage(VOLUME_UUID).await.unwrap();
+                assert_eq!(fixture.repository.delete_backup(&SERIES, backup.id.number).await, Ok(true));
+                fixture.repository.collect_garbage(&SERIES).await.unwrap();
             }
         }
         assert_eq!(

@@ -115,7 +115,7 @@ fn classify_request(method: &Method, path: &str) -> Permission {
         | ("POST", ["v1", "volumes", _, "start-transfer" | "end-transfer" | "revert"])
         | ("POST" | "DELETE", ["v1", "volumes", _, "backup"])
         | ("POST", ["v1", "volumes", _, "allocation"])
-        | ("DELETE", ["v1", "volumes" | "snapshots", _]) => Permission::Volumes,
+        | ("DELETE", ["v1", "volumes" | "snapshots", _] | ["v1", "backups"]) => Permission::Volumes,
         _ => Permission::Admin,
     }
 }

@@ -219,6 +219,9 @@ async fn drive_core(node: &Rc<Node>) -> Exit {
                 Output::AdmittedDisks(claims) => {
                     node.additional_disks.borrow_mut().set_admitted_disks(claims, &node.shards)
                 }
+                Output::QueryRepository { request_id, query } => {
+                    drop(spawn_local(protection::answer_query(node.clone(), request_id, query)))
+                }
                 Output::Save(save) => drop(spawn_local(run_save(node.clone(), save))),
                 Output::Status(status) => service_manager::notify(&format!("STATUS={status}")),
                 Output::Exit(exit) => return exit,

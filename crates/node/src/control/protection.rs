@@ -13,7 +13,7 @@ use voldrain_backup::{NodeAccess, ProtectionService, RestoreRead, ServiceConfig}
 use voldrain_node_core::{ShardCommand, ShardReport};
 use voldrain_storage::{SnapshotData, SnapshotRead, SnapshotReadError};
 use voldrain_types::control::{NodeMessage, Update};
-use voldrain_types::{NodeId, ProtectionStatus, SnapshotChange, SnapshotOutcome, VolumeId};
+use voldrain_types::{NodeId, ProtectionStatus, RepositoryQuery, SnapshotChange, SnapshotOutcome, VolumeId};
 
 use super::Node;
 use crate::shard::{ShardMessage, ShardSet};
@@ -137,5 +137,13 @@ impl ProtectionDriver {
 pub(super) async fn report_statuses(node: Rc<Node>, mut statuses: mpsc::UnboundedReceiver<ProtectionStatus>) {
     while let Some(status) = statuses.recv().await {
         node.update_core(|core, _| core.handle_protection_status(status));
+    }
+}
+
+pub(super) async fn answer_query(node: Rc<Node>, request_id: u64, query: RepositoryQuery) {
+    let (sender, receiver) = oneshot::channel();
+    node.protection.service.borrow().answer_query(query, |answer| _ = sender.send(answer));
+    if let Ok(answer) = receiver.await {
+        node.update_core(|core, _| core.handle_repository_answer(request_id, answer));
     }
 }

@@ -13,8 +13,9 @@ use voldrain_types::{
 
 use super::guards::check_host_confirmed;
 use super::hosts::{check_free_nsids, check_host_count, register_host};
-use super::ownership::{check_quotas, has_ownership, prepare_owner_changes, update_ownership};
+use super::ownership::{has_ownership, prepare_owner_changes, update_ownership};
 use super::protection::{check_schedules, has_schedules, set_schedules};
+use super::quotas::check_quotas;
 use super::rate_limits::{describe_rate_limits, merge_rate_limits};
 use super::replicas::{DEFAULT_MIN_COPIES, validate_redundancy};
 use super::writers::{check_writers, list_attached_nqns, set_shared};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use voldrain_api::{self as api, ApiError, ErrorKind, VolumeSource, VolumeSpec, split_snapshot_reference};
-use voldrain_types::{Fill, FillSource, RestoreSource, VolumeId};
+use voldrain_types::{Fill, FillSource, VolumeId};
 
 use super::apply::apply_volumes;
 use super::guards::check_volume_confirmed;
@@ -79,14 +79,10 @@ fn resolve_source(
         }
         VolumeSource::Volume(parent) => (parent.as_str(), None),
         VolumeSource::Backup(_) if spec.size.0 == 0 => {
-            return reject_argument(
-                "pass a size, or add the backup's repository to the client configuration".into(),
-            );
+            return reject_argument("a restore needs a size, such as the `size_bytes` of its backup".into());
         }
         VolumeSource::Backup(id) => {
-            let required_owner = actor.starts_with(api::SCOPED_IDENTITY_PREFIX).then(|| actor.to_owned());
-            let source = RestoreSource { backup: id.parse().or_else(reject_argument)?, required_owner };
-            return Ok(Some(FillSource::External(source.to_string())));
+            return Ok(Some(FillSource::External(api::parse_own_backup_id(actor, id)?.to_string())));
         }
     };
     check_volume_confirmed(cluster, parent)?;

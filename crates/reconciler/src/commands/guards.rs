@@ -137,6 +137,8 @@ pub fn check_records_confirmed(
         | Command::Drain(_)
         | Command::Evacuate(_)
         | Command::SetBackground(_) => Ok(()),
+        // They use no record.
+        Command::ListBackups(_) | Command::DeleteBackup(_) => Ok(()),
         // The unreported node may be the stolen one.
         Command::RevokeCertificate(_) => Ok(()),
         // No rollout advances while a node is unreported, and nothing moves an unconfirmed volume.

@@ -8,9 +8,11 @@ mod hosts;
 mod nodes;
 pub(crate) mod ownership;
 pub(crate) mod protection;
+mod quotas;
 mod rate_limits;
 mod recover;
 mod replicas;
+mod repositories;
 mod revocations;
 mod snapshots;
 mod verify;
@@ -105,6 +107,8 @@ pub enum Command {
     CancelBackup {
         volume: String,
     },
+    ListBackups(api::BackupQuery),
+    DeleteBackup(api::DeleteBackupQuery),
     RevokeCertificate(api::RevocationRequest),
     SetHostSecret(api::HostSecretRequest),
     /// With `force`, also if it has a secret.
@@ -188,6 +192,7 @@ pub enum Reply {
     Volume(Box<api::Volume>),
     Verified(api::Verification),
     Allocation(api::Allocation),
+    Backups(api::BackupPage),
     Snapshot(api::Snapshot),
     Host(api::Host),
     Quota(api::Quota),
@@ -244,6 +249,7 @@ pub(crate) struct PendingCommands {
     holder_commands: BTreeSet<CommandId>,
     pub verifications: verify::Verifications,
     pub allocations: allocation::AllocationQueries,
+    pub repositories: repositories::RepositoryQueries,
     pub snapshots: snapshots::SnapshotCommands,
 }
 
@@ -335,6 +341,12 @@ impl Reconciler {
                 protection::request_backup(cluster, actor, volume, request)
             }
             Command::CancelBackup { volume } => protection::cancel_backup(cluster, actor, volume),
+            Command::ListBackups(query) => {
+                return self.query_repository(id, actor, query.build_repository_query(actor)?);
+            }
+            Command::DeleteBackup(query) => {
+                return self.query_repository(id, actor, query.build_repository_query(actor)?);
+            }
             Command::Grow { volume, request } => grow_volume(cluster, actor, volume, &request),
             Command::Attach { volume, request } => attach_volume(cluster, actor, volume, request),
             Command::Detach { volume, request } => detach_volume(cluster, actor, volume, &request),
@@ -367,7 +379,7 @@ impl Reconciler {
                 Ok(Accepted::with_reply(Reply::Background(self.get_background())))
             }
             Command::RevokeCertificate(request) => revocations::revoke_certificate(cluster, actor, request),
-            Command::SetQuota(request) => ownership::set_quota(cluster, actor, request),
+            Command::SetQuota(request) => quotas::set_quota(cluster, actor, request),
             Command::SetHostSecret(request) => set_host_secret(cluster, &self.host_access, actor, request),
             Command::DeleteHost { host_nqn, force } => {
                 delete_host(cluster, &mut self.host_access, actor, &host_nqn, force)
@@ -412,6 +424,17 @@ impl Reconciler {
             }
         };
         accepted.map(Some)
+    }
+
+    fn query_repository(
+        &mut self,
+        id: CommandId,
+        actor: &str,
+        query: voldrain_types::RepositoryQuery,
+    ) -> Result<Option<Accepted>, ApiError> {
+        let (node, message) = self.commands.repositories.start_query(&mut self.cluster, id, actor, query)?;
+        self.send_message(node, message);
+        Ok(None)
     }
 
     fn replace_node(

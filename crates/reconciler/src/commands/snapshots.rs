@@ -151,6 +151,11 @@ impl SnapshotCommands {
         }
         if find_snapshot(cluster, &cluster.volumes[&volume], &request.name).is_err() {
             crate::snapshot_space::check_snapshot_capacity(cluster, &cluster.volumes[&volume])?;
+            super::quotas::check_snapshot_quota(
+                cluster,
+                volume,
+                self.pending.values().map(|pending| pending.volume),
+            )?;
         }
         self.enable_snapshots(cluster).map_err(|message| ApiError::new(ErrorKind::Conflict, message))?;
         let uuid = uuid::Builder::from_random_bytes(cluster.rng.random()).into_uuid();

@@ -425,7 +425,7 @@ impl Model {
                 return self.demotion_verdicts.extend(verdicts);
             }
             ControllerMessage::EndUnassignedAssociation { .. } => unreachable!("no model node reports one"),
-            ControllerMessage::ListAllocation { .. } => return,
+            ControllerMessage::ListAllocation { .. } | ControllerMessage::QueryRepository { .. } => return,
             ControllerMessage::ChangeSnapshots { .. } => return self.snapshot_request_count += 1,
             ControllerMessage::Revocations(_) => unreachable!("only the daemon sends them"),
             ControllerMessage::ShutdownPermitted => return node.is_shutdown_permitted = true,

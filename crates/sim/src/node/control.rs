@@ -77,7 +77,7 @@ impl NodeProcess {
                     has_command = true;
                 }
                 Output::Save(save) => self.start_save(environment, save),
-                Output::Status(_) => {}
+                Output::Status(_) | Output::QueryRepository { .. } => {}
                 Output::AdmittedDisks(claims) => {
                     // The daemon passes a disk through the mailbox of each shard.
                     self.receive_all_messages(environment);

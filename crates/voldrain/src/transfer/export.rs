@@ -151,14 +151,14 @@ fn read_volume(session: &Session<'_>, start: u64, end: u64) -> impl Stream<Item 
 }
 
 pub async fn export_backup(repository: &Repository, id: &BackupId, path: &Path) -> Result<Summary> {
-    let (started_at, backup) = (Instant::now(), repository.find_backup(id.volume_uuid, id.number).await?);
+    let (started_at, backup) = (Instant::now(), repository.find_backup(&id.series, id.number).await?);
     let description =
         backup.ok_or_else(|| voldrain_backup::BackupError::UnknownBackup(id.to_string()))?.description;
     let size_bytes = description.size_bytes;
     let mut file = open_destination(path, size_bytes)?;
     let source = Source { identity: description.snapshot_uuid.to_string(), size_bytes };
     let start = file.as_mut().map_or(Ok(0), |file| file.start(source))?;
-    let reader = BackupReader::open(repository, id.volume_uuid, id.number, start / BLOCK_SIZE as u64).await?;
+    let reader = BackupReader::open(repository, &id.series, id.number, start / BLOCK_SIZE as u64).await?;
     let (progress, mut copied_bytes) = (Progress::new("export", size_bytes), 0);
     progress.set_position(start);
     let chunks = futures::stream::try_unfold(reader, read_backup).inspect_ok(|chunk| {

@@ -11,8 +11,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+use crate::backup_catalog::open_repository;
 use crate::context::Context;
-use crate::volume_backups::open_repository;
 
 pub const THREAD_COUNT: usize = 4;
 /// The size of a request to the volume, which is the most that one NVMe command carries.
@@ -60,8 +60,7 @@ impl TransferCommand {
             Self::Export { volume, from_backup, file } => {
                 let summary = match from_backup {
                     Some(id) => {
-                        export::export_backup(&open_repository(context, &id.repository).await?, &id, &file)
-                            .await?
+                        export::export_backup(&open_repository(context, &id).await?, &id, &file).await?
                     }
                     None => {
                         export::export_source(&context.create_client()?, &volume.unwrap_or_default(), &file)

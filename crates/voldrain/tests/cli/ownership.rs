@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{HOST_NQN, Workspace, select_field};
+use crate::harness::{HOST_NQN, Workspace, select_field, wait_until};
 use crate::tls::write_client_config;
 
 /// Returns a cluster with the client configuration `NAME.toml` for each identity `ROLE/NAME`.
@@ -103,10 +103,45 @@ async fn quota_limits_creation_and_growth_as_a_whole_request() {
     workspace.run_ok("cluster start --dir cluster controller-0").await;
     run(&format!("attach a --host {HOST_NQN}")).await.expect_exit_code(0);
     run("create volume c --size 4KiB").await.expect_error("quota");
-    let expected = json!({"owner": "volumes/billing", "volume_count": 2, "max_volumes": null, "size_bytes": 8 << 20, "max_size_bytes": 1 << 20});
+    let expected = json!({"owner": "volumes/billing", "volume_count": 2, "max_volumes": null, "size_bytes": 8 << 20, "snapshot_bytes": 0, "max_size_bytes": 1 << 20});
     assert_eq!(workspace.get_json("get quotas").await, json!([expected]));
     workspace.run_ok("set quota volumes/billing").await;
     run("create volume c --size 1MiB").await.expect_exit_code(0);
+}
+
+#[tokio::test]
+async fn quota_counts_the_snapshot_space_of_snapshots_and_schedules() {
+    let workspace = start_cluster(&["volumes/billing"]).await;
+    workspace.run_ok("set quota volumes/billing --max-size 23MiB").await;
+    let run = async |arguments: &str| workspace.run(&format!("--config billing.toml {arguments}")).await;
+    let get_snapshot_bytes =
+        async || workspace.get_json("get quotas").await[0]["snapshot_bytes"].as_u64().unwrap();
+    run("create volume a --size 10MiB").await.expect_exit_code(0);
+    run("create volume b --size 10MiB --snapshot-space 4MiB --snapshot-interval 365d")
+        .await
+        .expect_error("adds 14.0 MiB");
+    run("create volume b --size 10MiB").await.expect_exit_code(0);
+    let (first, second) =
+        tokio::join!(run("create snapshot s --volume a"), run("create snapshot s --volume b"));
+    let (refusal, accepted, refused) =
+        if first.exit_code == Some(0) { (second, "a", "b") } else { (first, "b", "a") };
+    refusal.expect_error("quota of 23.0 MiB");
+    assert_eq!(get_snapshot_bytes().await, 2 << 20);
+    run("create volume c --size 2MiB").await.expect_error("have 20.0 MiB and 2.0 MiB of snapshot space");
+    run(&format!("grow {accepted} --size 11MiB")).await.expect_error("adds 1.2 MiB");
+    workspace
+        .run(&format!("set volume {refused} --snapshot-interval 365d"))
+        .await
+        .expect_error("adds 2.0 MiB");
+    run(&format!("create snapshot t --volume {accepted}")).await.expect_exit_code(0);
+
+    // Above its quota, an owner gets no new snapshot, and can repeat a request or delete one.
+    workspace.run_ok("set quota volumes/billing --max-size 21MiB").await;
+    run(&format!("create snapshot u --volume {accepted}")).await.expect_error("quota of 21.0 MiB");
+    for command in ["create snapshot t --volume V", "delete snapshot V@s", "delete snapshot V@t"] {
+        run(&command.replace('V', accepted)).await.expect_exit_code(0);
+    }
+    wait_until("the snapshot space is free", async || get_snapshot_bytes().await == 0).await;
 }
 
 #[tokio::test]

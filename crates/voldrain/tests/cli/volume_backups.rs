@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use serde_json::{Value, json};
+use voldrain_api::{ApplyRequest, Client, ClientConfig, TlsFiles};
 
 use crate::harness::{HOST_NQN, Workspace, select_field, wait_for_outcome, wait_until};
 use crate::transfer::generate_bytes;
@@ -128,7 +129,7 @@ async fn cancelled_or_misdirected_backup_names_its_cause() {
         .expect_error("node-0 has no [repositories.other]");
     workspace.run("backup volume v --repository r --snapshot s").await.expect_error("has no snapshot \"s\"");
     workspace.run("backup volume absent --repository r").await.expect_error("not found");
-    workspace.run("get backups --repository other").await.expect_error("no table [repositories.other]");
+    workspace.run("get backups --repository other").await.expect_error("has no [repositories.other]");
     workspace.run("delete backup r:v/1").await.expect_exit_code(2);
     let backup = workspace.spawn("backup volume v --repository r");
     wait_for_progress(&workspace).await;
@@ -232,7 +233,7 @@ async fn restore_names_a_damaged_pack_serves_no_host_and_continues_on_another_no
     let contents = import_random_bytes(&workspace, 64 * MIB, 1).await;
     let backup = workspace.get_json("backup volume v --repository r").await;
     let (id, uuid) = (get_id(&backup), workspace.get_json("get volumes v").await[0]["uuid"].take());
-    let packs = workspace.get_path(&format!("my backups/volumes/{}/packs", uuid.as_str().unwrap()));
+    let packs = workspace.get_path(&format!("my backups/unowned/{}/packs", uuid.as_str().unwrap()));
     let path = packs.read_dir().unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
     let intact = fs::read(&path).unwrap();
     fs::write(&path, &intact[..MIB]).unwrap();
@@ -251,37 +252,102 @@ async fn restore_names_a_damaged_pack_serves_no_host_and_continues_on_another_no
 }
 
 #[tokio::test]
-async fn restore_refuses_another_owner_a_smaller_volume_and_another_block_size() {
-    let workspace = start_cluster("--tls").await;
+async fn restore_refuses_a_smaller_volume_and_another_block_size() {
+    let workspace = start_cluster("").await;
     let backup = workspace.get_json("backup volume v --repository r").await;
     let create = format!("create volume w --from-backup {}", get_id(&backup));
     workspace.run(&format!("{create}0")).await.expect_error("does not exist");
     workspace.run(&format!("{create} --size 1MiB")).await.expect_error("is below");
     assert_eq!(workspace.get_json("get volumes").await.as_array().unwrap().len(), 1);
 
-    // Without the repository in the client's configuration, the node makes these checks.
-    workspace.run_ok("certificate issue --dir cluster/tls volumes/tenant").await;
-    let config = workspace.read_file("cluster/config.toml");
-    let config = &config[..config.find("[repositories").unwrap()];
-    workspace.write_file("admin.toml", config);
-    let operator = config.lines().find_map(|line| line.split("/tls/").nth(1)?.rsplit_once('/')).unwrap().0;
-    workspace.write_file(
-        "tenant.toml",
-        config.replace(operator, &operator.replace("admin", "volumes").replace("local", "tenant")),
-    );
-    workspace.run(&format!("{create} --config admin.toml")).await.expect_error("pass a size");
-    for (options, cause) in [
-        ("--config admin.toml --size 1MiB", "and the volume only 1048576"),
-        ("--config admin.toml --size 64MiB --logical-block-size 512", "logical_block_size 4096"),
-        ("--config tenant.toml --size 64MiB", "volumes/tenant may not use backup"),
+    // For another client of the API, the node makes these checks.
+    let client = Client::new(&workspace.open_cluster().get_client_config()).unwrap();
+    let apply_restore = async |mut spec: Value| {
+        (spec["name"], spec["source"]) = (json!("w"), json!({"backup": backup["id"]}));
+        client.apply(&serde_json::from_value::<ApplyRequest>(json!({"volumes": [spec]})).unwrap()).await
+    };
+    assert!(apply_restore(json!({})).await.unwrap_err().to_string().contains("needs a size"));
+    for (spec, cause) in [
+        (json!({"size": "1MiB"}), "and the volume only 1048576"),
+        (json!({"size": "64MiB", "logical_block_size": 512}), "logical_block_size 4096"),
     ] {
-        workspace.run(&format!("{create} {options}")).await.expect_error(cause);
+        apply_restore(spec).await.unwrap();
+        workspace.run(&create).await.expect_error(cause);
         workspace.run_ok("delete volume w --force").await;
     }
+}
+
+/// Issues a certificate for `ROLE/NAME`, and writes `NAME.toml` without the repository and `NAME-direct.toml` with it.
+pub async fn add_identity(workspace: &Workspace, identity: &str) {
+    workspace.run_ok(&format!("certificate issue --dir cluster/tls {identity}")).await;
+    let tls = Some(TlsFiles::in_directory(&workspace.get_path(&format!("cluster/tls/{identity}"))));
+    let mut config =
+        ClientConfig { tls, ..ClientConfig::load(&workspace.get_path("cluster/config.toml")).unwrap() };
+    let name = identity.split_once('/').unwrap().1;
+    workspace.write_file(&format!("{name}-direct.toml"), toml::to_string(&config).unwrap());
+    config.repositories.clear();
+    workspace.write_file(&format!("{name}.toml"), toml::to_string(&config).unwrap());
+}
+
+#[tokio::test]
+async fn identity_lists_restores_and_deletes_only_its_own_backups() {
+    let workspace = start_cluster("--tls").await;
+    for identity in ["volumes/billing", "volumes/tracking", "read-only/monitor"] {
+        add_identity(&workspace, identity).await;
+    }
+    let contents = import_random_bytes(&workspace, MIB, 1).await;
+    let mut backups = Vec::new();
+    for owner in ["admin/local", "volumes/tracking", "volumes/billing"] {
+        workspace.run_ok(&format!("set owner {owner} v")).await;
+        backups.push(workspace.get_json("backup volume v --repository r").await);
+    }
+    let (ids, own_id) = (select_field(&json!(backups), "id"), get_id(&backups[2]));
+    let list_ids = async |name: &str| {
+        select_field(
+            &workspace.get_json(&format!("--config {name}.toml get backups --repository r")).await,
+            "id",
+        )
+    };
+    let unowned_id = own_id.replace("volumes/billing/", "");
+    for name in ["billing", "billing-direct"] {
+        assert_eq!(list_ids(name).await, json!([own_id]));
+        for (id, cause) in [
+            (get_id(&backups[0]), "belongs to admin/local"),
+            (get_id(&backups[1]), "belongs to volumes/tracking"),
+            (&unowned_id, "has no owner"),
+        ] {
+            for command in ["delete backup", "create volume w --from-backup"] {
+                workspace.run(&format!("--config {name}.toml {command} {id}")).await.expect_error(cause);
+            }
+            workspace
+                .run(&format!("--config billing-direct.toml export x --from-backup {id}"))
+                .await
+                .expect_error(cause);
+        }
+    }
+    let client = Client::new(&ClientConfig::load(&workspace.get_path("billing.toml")).unwrap()).unwrap();
+    let request = json!({"volumes": [{"name": "w", "size": "64MiB", "source": {"backup": ids[1]}}]});
+    let error = client.apply(&serde_json::from_value(request).unwrap()).await.unwrap_err();
+    assert!(error.to_string().contains("belongs to volumes/tracking"), "{error}");
     workspace
-        .run("backup volume v --repository r --config tenant.toml")
+        .run("--config tracking.toml backup volume v --repository r")
         .await
         .expect_error("may not use volume v");
+    for name in ["monitor", "monitor-direct"] {
+        workspace.run(&format!("--config {name}.toml delete backup {own_id}")).await.expect_error("may not");
+        assert_eq!(list_ids(name).await, ids);
+    }
+    assert_eq!(select_field(&workspace.get_json("get volumes").await, "name"), json!(["v"]));
+
+    workspace.run_ok(&format!("--config billing.toml create volume w --from-backup {own_id}")).await;
+    assert!(export_source(&workspace, "w").await == contents);
+    workspace.run_ok("cluster kill --dir cluster node-1").await;
+    for existed in [true, false] {
+        let deletion = workspace.get_json(&format!("--config billing.toml delete backup {own_id}")).await;
+        assert_eq!(deletion["existed"], existed);
+    }
+    assert_eq!(list_ids("monitor").await, json!([ids[0], ids[1]]));
+    assert!(workspace.get_json("get events --kind backup").await.to_string().contains("deleted the backup"));
 }
 
 #[tokio::test]

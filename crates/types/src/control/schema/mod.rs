@@ -20,7 +20,7 @@ use self::credentials::CredentialStatus;
 use self::demotion::{DemotionVerdict, LagReport};
 use self::disk::{DiskClaim, FoundDisk};
 use self::node::{Hello, NodeStatistics};
-use self::protection::ProtectionStatus;
+use self::protection::{ProtectionStatus, RepositoryAnswer, RepositoryQuery};
 use self::snapshot::{SnapshotChange, SnapshotOutcome};
 use self::status::{Allocation, Report, VerifyResult};
 use self::update::Update;
@@ -52,6 +52,10 @@ define_schema! {
         301 => AllocationListed {
             1 => request_id: u64,
             2 => allocation: Option<Allocation>,
+        },
+        321 => RepositoryAnswered {
+            1 => request_id: u64,
+            2 => answer: RepositoryAnswer,
         },
         300 => ProtectionStatuses { 1 => statuses: Vec<ProtectionStatus>, },
         220 => SnapshotsChanged {
@@ -91,6 +95,10 @@ define_schema! {
         9 => SetDataAside,
         70 => EndUnassignedAssociation { 1 => host: u32, },
         200 => DemotionVerdicts { 1 => verdicts: Vec<DemotionVerdict>, },
+        321 => QueryRepository {
+            1 => request_id: u64,
+            2 => query: RepositoryQuery,
+        },
         300 => ListAllocation {
             1 => request_id: u64,
             2 => volume: u64,

@@ -46,4 +46,35 @@ define_schema! {
         5 => finished_bytes: Option<u64>,
         6 => outcome: Option<RequestOutcome>,
     }
+
+    oneof RepositoryQuery for crate::RepositoryQuery {
+        1 => List {
+            1 => repository: String,
+            2 => owner: Option<String>,
+            3 => volume_name: Option<String>,
+            4 => after: Option<String>,
+        },
+        2 => Find { 1 => id: String, },
+        3 => Delete { 1 => id: String, },
+    }
+
+    message BackupEntry for crate::BackupEntry {
+        1 => id: String,
+        2 => volume_name: String,
+        3 => created_at_ms: u64,
+        4 => size_bytes: u64,
+        5 => logical_block_size: u32,
+        6 => is_scheduled: bool,
+        7 => changed_bytes: u64,
+        8 => uploaded_bytes: u64,
+        9 => stored_bytes: u64,
+    }
+
+    message RepositoryAnswer for crate::RepositoryAnswer {
+        1 => backups: Vec<BackupEntry>,
+        2 => damage_messages: Vec<String>,
+        3 => next: Option<String>,
+        4 => existed: bool,
+        5 => error: Option<String>,
+    }
 }
