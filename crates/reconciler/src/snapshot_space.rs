@@ -1,6 +1,6 @@
 //! Reserves capacity for the snapshots of a volume on each of its full replicas.
 //!
-//! The reservation is the volume's snapshot space while it has a snapshot, and follows their size beyond that. It may
+//! The reservation is the volume's snapshot space while it has a snapshot or a schedule of them, and follows their size beyond that. It may
 //! exceed a disk's capacity, because no write is refused for it. Such a disk takes no new replica.
 
 use bytesize::ByteSize;
@@ -34,8 +34,8 @@ pub(crate) fn reconcile_volume(cluster: &mut ClusterState, id: VolumeId) {
     let volume = &cluster.volumes[&id];
     let (record, current) = (volume.get_record(), volume.get_record().snapshot_use.reserved_bytes);
     let space_bytes = record.get_snapshot_space();
-    let reserved_bytes =
-        sum_used_bytes(volume).map_or(0, |used| choose_reserved_bytes(current, space_bytes, used));
+    let used_bytes = sum_used_bytes(volume).or(record.has_snapshot_schedule().then_some(0));
+    let reserved_bytes = used_bytes.map_or(0, |used| choose_reserved_bytes(current, space_bytes, used));
     if volume.observed.snapshots.is_none() || reserved_bytes == current {
         return;
     }

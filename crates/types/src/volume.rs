@@ -227,6 +227,10 @@ impl VolumeRecord {
         self.snapshot_use.space_bytes.unwrap_or(get_default_snapshot_space(self.size_bytes))
     }
 
+    pub fn has_snapshot_schedule(&self) -> bool {
+        self.protection.as_ref().is_some_and(|protection| protection.snapshot_schedule.is_some())
+    }
+
     /// Returns the capacity that a full replica takes.
     pub fn get_allocated_bytes(&self) -> u64 {
         self.size_bytes + self.snapshot_use.reserved_bytes

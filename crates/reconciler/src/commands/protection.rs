@@ -128,7 +128,14 @@ fn set_protection(cluster: &mut ClusterState, id: VolumeId, protection: Protecti
         (Protection { owner: None, ..protection }, cluster.volumes[&id].stored.owner.clone());
     let protection =
         (protection != Protection::default()).then(|| Arc::new(Protection { owner, ..protection }));
-    cluster.update_volume(id, Priority::Command, |record| record.protection = protection);
+    cluster.update_volume(id, Priority::Command, |record| {
+        record.protection = protection;
+        // Otherwise the first scheduled snapshot would write the record.
+        if record.has_snapshot_schedule() {
+            record.snapshot_use.reserved_bytes =
+                record.snapshot_use.reserved_bytes.max(record.get_snapshot_space());
+        }
+    });
 }
 
 /// Passes a change of the volume's owner on to its later backups.

@@ -35,10 +35,7 @@ impl Charge {
             space_bytes: record.snapshot_use.space_bytes,
             reserved_bytes: record.snapshot_use.reserved_bytes,
             has_snapshots: sum_used_bytes(volume).is_some(),
-            has_schedule: record
-                .protection
-                .as_ref()
-                .is_some_and(|protection| protection.snapshot_schedule.is_some()),
+            has_schedule: record.has_snapshot_schedule(),
         }
     }
 

@@ -76,3 +76,16 @@ fn scheduled_backups_cause_no_transaction_and_their_absence_is_overdue() {
     assert!(!model.get_volume().protection.unwrap().overdue);
     assert_eq!(model.transaction_count, transaction_count);
 }
+
+#[test]
+fn schedule_reserves_its_snapshot_space_before_its_first_snapshot() {
+    let mut model = Model::new(3, 3);
+    model.create_volume(&[0, 1, 2]);
+    let snapshot_interval = Some(api::Interval(Duration::from_secs(3600)));
+    let schedules = api::Schedules { snapshot_interval, ..Default::default() };
+    let request = api::SetVolumeRequest { schedules, ..Default::default() };
+    model.execute(Command::SetVolume { volume: "volume".into(), request }).unwrap();
+    model.run_for(Duration::from_secs(5));
+    let record = &model.nodes[0].assignments.values().next().unwrap().record;
+    assert_eq!(record.snapshot_use.reserved_bytes, record.size_bytes / 5);
+}
