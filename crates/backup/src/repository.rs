@@ -28,6 +28,8 @@ const MAX_MESSAGE_LENGTH: usize = 600;
 pub struct Repository {
     name: Arc<str>,
     connection: Arc<Connection>,
+    /// Whether the marker existed when it was opened.
+    had_marker: bool,
 }
 
 impl Repository {
@@ -37,9 +39,8 @@ impl Repository {
         let config = config.clone();
         let result = tokio::task::spawn_blocking(move || open_connection(&config)).await;
         let connection = result.unwrap_or_else(|error| Err(error.to_string())).map_err(reject_config)?;
-        let repository = Self { name: name.into(), connection: Arc::new(connection) };
-        repository.check_marker().await?;
-        Ok(repository)
+        let repository = Self { name: name.into(), connection: Arc::new(connection), had_marker: false };
+        Ok(Self { had_marker: repository.check_marker().await?, ..repository })
     }
 
     pub(crate) fn get_backup_id(&self, series: &BackupSeries, number: u64) -> BackupId {
@@ -61,10 +62,24 @@ impl Repository {
         }
     }
 
-    /// Binds the repository to its key, so that a node with another key writes nothing.
-    pub(crate) async fn create_marker(&self) -> Result<()> {
+    /// A write to a directory creates its parents, so one that has lost its mount may have objects and no marker.
+    pub(crate) async fn require_marker(&self) -> Result<()> {
         if self.check_marker().await? {
             return Ok(());
+        }
+        let message = format!(
+            "its object {MARKER_NAME} is gone; mount its share again, and delete what backups have written below the mount \
+             point meanwhile"
+        );
+        Err(BackupError::Access { repository: self.name.to_string(), message })
+    }
+
+    /// Binds an unused repository to its key, so that a node with another key writes nothing.
+    pub(crate) async fn create_marker(&self) -> Result<()> {
+        let is_data_prefix =
+            |name: &String| OWNER_ROLES.contains(&name.as_str()) || name == get_owner_prefix(None);
+        if self.had_marker || self.list_directories("").await?.iter().any(is_data_prefix) {
+            return self.require_marker().await;
         }
         match self.put_object(MARKER_NAME, self.create_writer(0), PutMode::Create).await {
             Err(BackupError::Superseded) => self.check_marker().await.map(drop),

@@ -227,6 +227,11 @@ fn build_chains(
 }
 
 impl Repository {
+    async fn has_missing_pack(&self, series: &BackupSeries, manifest: &Manifest) -> Result<bool> {
+        let chains = build_chains(series, manifest, &self.list_packs(series).await?);
+        Ok(chains.values().any(|chain| chain.has_missing_pack))
+    }
+
     /// Returns the newest backup if it has `description` already. Without `is_incremental`, it keeps no earlier pack.
     pub async fn upload_backup(
         &self,
@@ -273,11 +278,16 @@ impl Repository {
         layers.push(Layer { packs, ..upload.layer.clone() });
         layers.retain(|layer| !layer.packs.is_empty());
         let manifest = Manifest { description: Some(description), layers };
+        // The packs may have gone to the directory below a mount point, while its share was not mounted.
+        self.require_marker().await?;
+        if self.has_missing_pack(series, &manifest).await? {
+            return Err(BackupError::Superseded);
+        }
         self.append_manifest(series, number, &manifest).await?;
+        self.require_marker().await?;
         // A write that was delayed for long may have taken the number of a deleted backup, after its packs were collected.
         if self.list_manifests(series).await?.last().is_some_and(|&newest| newest > number) {
-            let chains = build_chains(series, &manifest, &self.list_packs(series).await?);
-            if chains.values().any(|chain| chain.has_missing_pack) {
+            if self.has_missing_pack(series, &manifest).await? {
                 self.delete_objects(vec![get_manifest_name(series, number)]).await?;
             }
             return Err(BackupError::Superseded);

@@ -1,4 +1,6 @@
 use std::fs;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use voldrain_backup::{BackupError, Repository};
 use voldrain_types::RepositoryConfig;
@@ -72,5 +74,44 @@ async fn wrong_key_or_absent_directory_is_refused_at_once() {
         fs::write(config.key_file.as_ref().unwrap(), &key).unwrap();
         let message = get_error(config.clone()).await;
         assert!(message.contains(expected) && !message.contains(&key), "{message}");
+    }
+}
+
+/// A rename stands for the loss of a mount.
+#[tokio::test(flavor = "multi_thread")]
+async fn directory_that_disappears_during_an_upload_gets_no_backup_until_it_is_back() {
+    for returns_early in [false, true] {
+        let (fixture, mut volume) = (Fixture::create(false).await, Volume::default());
+        let (path, other) = (fixture.directory.path(), tempfile::tempdir().unwrap());
+        volume.write_blocks(0..1);
+        volume.write_blocks(SEGMENT_BLOCK_COUNT..SEGMENT_BLOCK_COUNT + 1);
+        let snapshot = volume.take_snapshot();
+        snapshot.read_permits.forget_permits(usize::MAX);
+        let restore_directory = || {
+            fs::rename(path, other.path().join("recreated")).unwrap();
+            fs::rename(other.path().join("share"), path).unwrap();
+        };
+        let interfere = async {
+            while snapshot.started_read_count.load(Ordering::Relaxed) == 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            fs::rename(path, other.path().join("share")).unwrap();
+            snapshot.read_permits.add_permits(1);
+            while fixture.list_files("packs").is_empty() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            returns_early.then(restore_directory);
+            snapshot.read_permits.add_permits(100);
+        };
+        assert!(tokio::join!(fixture.upload_snapshot(&snapshot), interfere).0.unwrap_err().is_transient());
+        if !returns_early {
+            let repository = Repository::open("r", &fixture.config).await.unwrap();
+            let result =
+                repository.upload_backup(&SERIES, snapshot.build_description(), true, snapshot.clone()).await;
+            assert!(result.unwrap_err().to_string().contains("mount its share again"));
+            assert!(fixture.list_numbers().await.is_empty());
+            restore_directory();
+        }
+        fixture.back_up_volume(&mut volume).await;
     }
 }

@@ -56,13 +56,19 @@ impl Volume {
     pub fn take_snapshot(&mut self) -> Arc<Snapshot> {
         self.sequence += 1;
         let read_permits = Semaphore::new(Semaphore::MAX_PERMITS);
-        Arc::new(Snapshot { volume: self.clone(), read_bytes: AtomicU64::new(0), read_permits })
+        Arc::new(Snapshot {
+            volume: self.clone(),
+            read_bytes: AtomicU64::new(0),
+            started_read_count: AtomicU64::new(0),
+            read_permits,
+        })
     }
 }
 
 pub struct Snapshot {
     volume: Volume,
     pub read_bytes: AtomicU64,
+    pub started_read_count: AtomicU64,
     /// Each read of data takes one. It fails once they are closed.
     pub read_permits: Semaphore,
 }
@@ -88,6 +94,7 @@ impl Snapshot {
 impl SnapshotSource for Snapshot {
     fn read_snapshot(&self, read: SnapshotRead) -> BoxFuture<'_, Result<SnapshotData, SnapshotReadError>> {
         Box::pin(async move {
+            self.started_read_count.fetch_add(1, Ordering::Relaxed);
             let base = read.base.sequence.0;
             if base > 0 && base < self.volume.history_start {
                 return Err(SnapshotReadError::UnknownBase);
