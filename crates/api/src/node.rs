@@ -39,6 +39,9 @@ pub struct Node {
     /// Why it is degraded or its disk is faulty, with the evidence.
     #[serde(default)]
     pub degradation: Option<String>,
+    /// The load that it has shed because it cannot carry it, with the evidence.
+    #[serde(default)]
+    pub shedding: Option<String>,
     pub cordon_labels: Vec<String>,
     pub drain_labels: Vec<String>,
     /// The drain labels that ask for retirement. The node catches up once none is left.

@@ -35,6 +35,7 @@ export interface StorageNode {
   state: string;
   disk_fault: string | null;
   degradation: string | null;
+  shedding: string | null;
   drain_labels: string[];
   retire_labels: string[];
   labels: { name: string; owner: string | null; reason: string | null; created_at_ms: number | null }[];

@@ -47,7 +47,7 @@ function getNodeState(node) {
   if (node.disk_fault) return `disk ${node.disk_fault}`;
   const faultyDisk = node.disk_statuses.find((disk) => !DISK_COLORS.has(disk.state));
   if (faultyDisk) return `disk ${faultyDisk.state}`;
-  if (node.degradation) return "degraded";
+  if (node.degradation || node.shedding) return "degraded";
   const state = getMaintenanceState(node);
   // The stale replicas of a retiring node are leaving, not returning.
   const isCatchingUp =
@@ -105,7 +105,7 @@ function createNodeFields(node, activity) {
   const states = new Set([getNodeState(node), getMaintenanceState(node)]);
   return createFields("fields", [
     ["State", createList([...states].map((state) => createBadge(state)))],
-    ["Fault", node.degradation, true],
+    ["Fault", node.degradation ?? node.shedding, true],
     ["Failure domain", node.failure_domain],
     ["Targets", `${formatCount(node.target_count)}, with ${formatCount(node.load_iops)} IOPS`],
     [

@@ -52,7 +52,10 @@ fn can_grant(cluster: &ClusterState, volume: &Volume, report: &LagReport, node: 
 /// the whole backlog of the lagging member.
 pub fn delays_switchover(volume: &Volume) -> bool {
     let is_urgent = volume.get_move().is_some_and(|planned| {
-        matches!(planned.reason, MoveReason::DegradedLink | MoveReason::DegradedNode | MoveReason::HostPath)
+        matches!(
+            planned.reason,
+            MoveReason::DegradedLink | MoveReason::DegradedNode | MoveReason::HostPath | MoveReason::Shedding
+        )
     });
     !is_urgent && volume.get_quorum().iter_lagging_members().any(|member| volume.is_member_ready(member))
 }

@@ -10,12 +10,15 @@ use crate::state::{ClusterState, Evidence, Liveness, Node};
 
 /// Link failures within this time of a node's return are effects of its absence.
 pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(2);
-const FAILED_LINK_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a failure is kept beyond the time that confirms a cut.
+const FAILED_LINK_LIFETIME: Duration = Duration::from_secs(4);
 /// The time that a link has to reconnect once both of its nodes are known to run.
 const RECONNECTION_TIME: Duration = Duration::from_millis(90);
-/// The same for the link of a new volume. Many of those may connect at once.
+/// How long the link of a new volume has to connect before its member is dropped. Many of those may connect at once.
 pub(crate) const FIRST_CONNECTION_TIME: Duration = Duration::from_secs(3);
 const CUT_CONFIRMATION_TIME: Duration = Duration::from_secs(1);
+/// The same for a link that only new volumes need. No host waits for them, and a slow node takes long for its handshakes.
+const FIRST_CUT_CONFIRMATION_TIME: Duration = Duration::from_secs(15);
 /// How long a required member on a healthy node may be unreachable before it is dropped. Within
 /// this time the failure detector finds out whether the fault is the target's own.
 pub(crate) const ONLINE_MEMBER_GRACE: Duration = Duration::from_millis(350);
@@ -47,8 +50,11 @@ struct FailedLink {
 impl FailedLink {
     /// Whether it still failed well after both of its nodes were known to run.
     fn is_cut(&self, extension: Duration) -> bool {
-        self.confirmed_at
-            .is_some_and(|time| self.last_reported_at >= time + CUT_CONFIRMATION_TIME + extension)
+        self.confirmed_at.is_some_and(|time| self.last_reported_at >= time + self.get_cut_time() + extension)
+    }
+
+    fn get_cut_time(&self) -> Duration {
+        if self.is_new { FIRST_CUT_CONFIRMATION_TIME } else { CUT_CONFIRMATION_TIME }
     }
 }
 
@@ -67,7 +73,9 @@ impl FailedLinks {
         let link = FailedLink { since: now, last_reported_at: now, is_closed, is_new, confirmed_at: None };
         let link = self.0.entry((member, target)).or_insert(link);
         link.is_closed |= is_closed;
-        link.is_new &= is_new;
+        if link.is_new && !is_new {
+            (link.is_new, link.since, link.confirmed_at) = (false, now, None);
+        }
     }
 
     pub fn record_repetition(&mut self, now: Timestamp, (target, member): (NodeId, NodeId)) {
@@ -104,13 +112,16 @@ impl FailedLinks {
     ) -> Vec<(NodeId, Evidence)> {
         let (now, nodes) = (cluster.now, &cluster.nodes);
         self.0.retain(|&(first, second), link| {
-            now < link.since + FAILED_LINK_LIFETIME + get_grace_extension(cluster, [first, second])
+            now < link.since
+                + link.get_cut_time()
+                + FAILED_LINK_LIFETIME
+                + get_grace_extension(cluster, [first, second])
                 && [first, second].iter().all(|id| nodes.get(id).is_some_and(|node| is_settled(node, now)))
         });
         let mut failures: BTreeMap<NodeId, FailedPeers> = BTreeMap::new();
         for (&(first, second), link) in &mut self.0 {
             let extension = get_grace_extension(cluster, [first, second]);
-            let grace = if link.is_new { FIRST_CONNECTION_TIME } else { RECONNECTION_TIME };
+            let grace = if link.is_new { FIRST_CUT_CONFIRMATION_TIME } else { RECONNECTION_TIME };
             if [first, second].iter().all(|id| last_heartbeats.get(id).is_some_and(|time| *time > link.since))
                 && now >= *link.confirmed_at.get_or_insert(now) + grace + extension
             {

@@ -30,6 +30,8 @@ pub fn is_member_lost(cluster: &ClusterState, volume: &Volume, member: &Member) 
         && (volume.is_unfinished(member) || failures.get_duration() >= cluster.config.rebuild_after))
         || find_loss_time(cluster, volume, member).is_some_and(|time| cluster.now >= time);
     node.is_rebuild_due()
+        || (node.get_shedding().is_some_and(|shedding| shedding.is_rebuild_due)
+            && cluster.is_member_shed(volume, member))
         || cluster.is_disk_lost(member)
         || node.record.is_evacuating
         || node.is_disk_abandoned(member.disk)

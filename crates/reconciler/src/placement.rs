@@ -239,6 +239,7 @@ pub fn find_best_node(
         let is_congested = (placement.is_delta || placement.is_spread_rebuild)
             && cluster.network.is_node_congested(cluster.now, id);
         let cost = (
+            node.get_shedding_level(),
             is_congested,
             busy_count,
             reservations.get_fill(node, placement.size_bytes).to_bits(),

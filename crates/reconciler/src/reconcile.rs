@@ -163,7 +163,7 @@ impl Reconciler {
             degrade_link(&mut self.cluster, ends, LinkEvidence::Cut);
         }
         self.degradation.run_periodic_checks(&mut self.cluster);
-        crate::moves::repeated_stalls::update_verdicts(&mut self.cluster);
+        self.shedder.run_periodic_checks(&mut self.cluster);
         crate::record_holders::update_holders(&mut self.cluster);
         crate::rollback::witnesses::update_witnesses(&mut self.cluster);
         self.cluster.merge_tombstones();

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use voldrain_storage::DiskActivity;
-use voldrain_types::health::{BACKLOG_AGE, HealthSample, LATE_ROUND_TRIP_TIME, LinkSample};
-use voldrain_types::{DiskKey, HostOperation, NodeId, PeakDelay, Timestamp, WaitCause, WaitSource};
+use voldrain_types::health::{BACKLOG_AGE, HealthSample, LATE_ROUND_TRIP_TIME, LinkSample, MAX_COUNTED_WAIT};
+use voldrain_types::{DiskKey, HostOperation, NodeId, PeakDelay, Timestamp, VolumeId, WaitCause, WaitSource};
 
 /// Under half of the controller's round, so that every round has a recent sample of a working shard.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(90);
@@ -26,6 +27,8 @@ pub(crate) struct HealthMeter {
     activities_at_start: BTreeMap<DiskKey, DiskActivity>,
     host_bytes: u64,
     links: BTreeMap<NodeId, LinkSample>,
+    /// The age of each volume's oldest backlog in this sample, and the node that it waited for.
+    backlogs: FxHashMap<VolumeId, (Duration, NodeId)>,
     next_round_trip_at: Timestamp,
     /// Over all peers. Each round trip moves it one `MEDIAN_STEP` toward itself.
     median_round_trip: Duration,
@@ -46,7 +49,7 @@ impl HealthMeter {
         self.scheduling_delay.record_delay(now, duration.min(MAX_SCHEDULING_DELAY));
     }
 
-    pub fn record_wait(&mut self, source: WaitSource, age: Duration) {
+    pub fn record_wait(&mut self, volume: VolumeId, source: WaitSource, age: Duration) {
         let age_ms = match source.cause {
             _ if age < BACKLOG_AGE => return,
             WaitCause::Queue | WaitCause::Disk | WaitCause::Peer => {
@@ -56,6 +59,8 @@ impl HealthMeter {
             _ => return,
         };
         *age_ms = (*age_ms).max(age.as_millis() as u32);
+        let backlog = self.backlogs.entry(volume).or_default();
+        *backlog = (age, source.node).max(*backlog);
     }
 
     fn get_link(&mut self, peer: NodeId) -> &mut LinkSample {
@@ -110,6 +115,9 @@ impl HealthMeter {
                 .saturating_sub(previous.read_count + previous.write_count);
             request_count += count;
             active_disk_count += u64::from(count > 0);
+        }
+        for (age, node) in take(&mut self.backlogs).into_values() {
+            self.get_link(node).total_wait_ms += age.min(MAX_COUNTED_WAIT).as_millis() as u32;
         }
         let request_age =
             self.activities_at_start.get(&slowest_disk).and_then(|activity| activity.oldest_request_age);

@@ -31,6 +31,10 @@ impl World {
         members.map(|member| (member.disk, member.role)).collect()
     }
 
+    pub fn get_node(&self, index: usize) -> Option<voldrain_api::Node> {
+        self.get_reconciler()?.get_node(&format!("node-{index}")).ok()
+    }
+
     pub fn list_warnings(&self) -> Vec<String> {
         self.get_reconciler().map(|reconciler| reconciler.get_summary().warnings).unwrap_or_default()
     }

@@ -10,6 +10,8 @@ pub const LATE_DISK_LATENCY: Duration = Duration::from_millis(10);
 pub const LATE_ROUND_TRIP_TIME: Duration = Duration::from_millis(20);
 /// A volume whose oldest request is older has a backlog.
 pub const BACKLOG_AGE: Duration = Duration::from_millis(120);
+/// `LinkSample::total_wait_ms` counts at most this for a volume, so that it shows how many wait.
+pub const MAX_COUNTED_WAIT: Duration = Duration::from_millis(500);
 
 /// What nodes know of a verdict. Targets do not start waiting for the syncing replicas that it covers, unless a
 /// volume needs them.
@@ -65,6 +67,7 @@ impl HealthSample {
             if is_same_peer {
                 sum.backlog_age_ms = sum.backlog_age_ms.max(link.backlog_age_ms);
                 sum.link_backlog_age_ms = sum.link_backlog_age_ms.max(link.link_backlog_age_ms);
+                sum.total_wait_ms = sum.total_wait_ms.saturating_add(link.total_wait_ms);
                 sum.round_trip_count += link.round_trip_count;
                 sum.late_round_trip_count += link.late_round_trip_count;
                 sum.segment_count = sum.segment_count.saturating_add(link.segment_count);
@@ -88,6 +91,8 @@ pub struct LinkSample {
     pub backlog_age_ms: u32,
     /// The same for a backlog that waited for the link, as it does when the peer is short of CPU.
     pub link_backlog_age_ms: u32,
+    /// The sum over the volumes with a backlog of either kind, each up to `MAX_COUNTED_WAIT`.
+    pub total_wait_ms: u32,
 }
 
 impl LinkSample {

@@ -47,6 +47,7 @@ async fn describe_node(context: &Context, name: String) -> Result<()> {
             ("Name", node.name),
             ("Online", format_boolean(node.online)),
             ("State", state),
+            ("Condition", format_list(node.degradation.iter().chain(&node.shedding))),
             ("Cordon labels", format_list(&node.cordon_labels)),
             ("Drain labels", format_list(&node.drain_labels)),
             ("Retire labels", format_list(&node.retire_labels)),

@@ -27,6 +27,8 @@ pub(crate) use define_table;
 pub(crate) fn format_node_state(node: &Node) -> String {
     match node.disk_fault {
         Some(fault) => format!("{},disk-{fault}", node.state),
+        None if node.degradation.is_some() => format!("{},degraded", node.state),
+        None if node.shedding.is_some() => format!("{},shedding", node.state),
         None => node.state.to_string(),
     }
 }

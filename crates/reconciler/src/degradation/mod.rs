@@ -22,6 +22,8 @@ use voldrain_types::{DiskKey, Member, NodeId, Role, RunId, Timestamp};
 use self::late_disks::LateDiskDetector;
 use self::links::{degrade_link, expire_link_verdicts};
 use self::noise::ROUND_DURATION;
+pub(crate) use self::starvation::get_median;
+pub(crate) use self::symptoms::OVERLOAD_FACTOR;
 use self::symptoms::SymptomDetector;
 use crate::reactions::is_explained_by_load;
 use crate::state::{

@@ -51,7 +51,7 @@ impl LatePeriod {
 #[derive(Default)]
 pub(super) struct StarvationDetector(BTreeMap<NodeId, LatePeriod>);
 
-pub(super) fn get_median(values: impl Iterator<Item = f64>) -> f64 {
+pub(crate) fn get_median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
     values.get(values.len() / 2).copied().unwrap_or_default()

@@ -43,7 +43,7 @@ const BACKLOG_DISK_FACTOR: f64 = 2.0;
 /// The fewest other nodes with work that make a comparison meaningful.
 const MIN_REFERENCE_COUNT: usize = 2;
 /// A node that does over this many times the median node's work is overloaded.
-pub(super) const OVERLOAD_FACTOR: f64 = 1.5;
+pub(crate) const OVERLOAD_FACTOR: f64 = 1.5;
 /// It is not if it has fallen below this share of its own usual work.
 const SUSTAINED_WORK_SHARE: f64 = 0.8;
 /// A shard that runs for this share of the time is busy with its own work, and not short of CPU.

@@ -142,6 +142,7 @@ fn is_catching_up(cluster: &ClusterState, volume: &Volume, member: &Member) -> b
         && member.role != Role::InSync
         && node.is_healthy()
         && !node.is_retiring()
+        && !cluster.is_member_shed(volume, member)
         && node.is_disk_working(member.disk)
         && !volume.has_storage_failed(member)
         && !is_failing(cluster, volume, member.node)

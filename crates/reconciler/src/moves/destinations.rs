@@ -3,7 +3,6 @@
 use smallvec::SmallVec;
 use voldrain_types::{Member, NodeId, Role, TargetPhase};
 
-use super::repeated_stalls::is_stalling;
 use super::silent_paths::has_working_path;
 use crate::state::{ClusterState, Move, MoveReason, Volume};
 
@@ -35,17 +34,18 @@ pub fn list_destinations(cluster: &ClusterState, volume: &Volume) -> SmallVec<[N
     nodes
 }
 
-/// Omits from `nodes` those that stall repeatedly, are congested or have a lagging replica, unless that leaves none.
+/// Omits from `nodes` those that shed more load than another, and then those that are congested or have a lagging replica,
+/// unless that leaves none.
 pub fn select_prompt_destinations(
     cluster: &ClusterState,
     volume: &Volume,
-    nodes: SmallVec<[NodeId; 4]>,
+    mut nodes: SmallVec<[NodeId; 4]>,
 ) -> SmallVec<[NodeId; 4]> {
+    let min_level = nodes.iter().map(|node| cluster.nodes[node].get_shedding_level()).min();
+    nodes.retain(|node| Some(cluster.nodes[node].get_shedding_level()) == min_level);
     let lagging_nodes = volume.get_quorum().lagging_nodes.unwrap_or_default();
     let is_prompt = |node: &NodeId| {
-        !is_stalling(cluster, *node)
-            && !cluster.network.is_node_congested(cluster.now, *node)
-            && !lagging_nodes.contains(node)
+        !cluster.network.is_node_congested(cluster.now, *node) && !lagging_nodes.contains(node)
     };
     if nodes.iter().any(is_prompt) { nodes.into_iter().filter(is_prompt).collect() } else { nodes }
 }
@@ -83,6 +83,7 @@ pub fn choose_stable_destination(cluster: &ClusterState, volume: &Volume) -> Opt
         (
             Some(node) == volume.observed.unprepared_destination,
             cluster.degraded_links.affects_target(volume, node),
+            cluster.nodes[&node].get_shedding_level(),
             cluster.nodes[&node].get_projected_target_count(),
         )
     })

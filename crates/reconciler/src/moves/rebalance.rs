@@ -11,10 +11,10 @@ use voldrain_types::{NodeId, Timestamp, VolumeId};
 
 use super::destinations::{is_movable, list_destinations};
 use super::planning::{PlannerInput, describe_moves};
-use super::repeated_stalls::list_steady_destinations;
 use super::start_move;
 use crate::CommandId;
 use crate::planner::Plan;
+use crate::shedding::list_steady_destinations;
 use crate::state::{ClusterState, MoveReason, Volume};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(1);

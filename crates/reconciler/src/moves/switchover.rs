@@ -71,7 +71,7 @@ fn start_switchover(cluster: &mut ClusterState, id: VolumeId) {
         MoveReason::Rebalance => (None, "rebalance".to_owned()),
         MoveReason::DegradedLink => (None, "its link to a replica is degraded".to_owned()),
         MoveReason::DegradedNode => (None, "its node or disk is degraded".to_owned()),
-        MoveReason::RepeatedStalls => (None, "its node stalls repeatedly".to_owned()),
+        MoveReason::Shedding => (None, "its node sheds load".to_owned()),
         MoveReason::HostPath => (None, "its hosts cannot reach it".to_owned()),
     };
     let (from, to) = (cluster.get_node_name(source), cluster.get_node_name(destination));

@@ -118,7 +118,9 @@ impl<'a> MovePlanner<'a> {
 
     /// Plans moves from the fullest schedulable nodes to the emptiest.
     pub fn plan_balance(&mut self) {
-        let mut nodes = Vec::from_iter(self.cluster.iter_nodes().filter(|node| node.is_schedulable()));
+        let mut nodes = Vec::from_iter(
+            self.cluster.iter_nodes().filter(|node| node.is_schedulable() && !node.is_shedding()),
+        );
         let get_capacity = |node: &&Node| node.record.capacity_bytes as f64;
         let allocated_bytes: f64 =
             nodes.iter().map(|node| self.reservations.get_fill(node, 0) * get_capacity(node)).sum();

@@ -211,6 +211,7 @@ impl Gate<'_> {
                 member.role == Role::InSync
                     || (member.is_full()
                         && (is_exempt(member.node)
+                            || self.cluster.nodes[&member.node].is_shedding()
                             || is_node_out_of_service(&self.cluster.nodes[&member.node])))
             });
             volume.health == VolumeHealth::Unavailable
@@ -324,7 +325,12 @@ pub(super) fn describe_node_fault(node: &Node) -> Option<String> {
         Some(format!("node {name} is stopping"))
     } else if node.is_healthy() {
         let describe_symptom = || Some(format!("node {name} is slow: {}", node.observed.symptom?.evidence));
-        node.get_fault_description().or_else(describe_symptom)
+        // The patch is not the cause of a verdict that began before it. Moving targets alone is common in a noisy fleet.
+        let is_shedding_news = node
+            .get_shedding()
+            .is_some_and(|shedding| shedding.replica_step_count > 0 && shedding.run == node.record.run);
+        let describe_shedding = || node.describe_shedding().filter(|_| is_shedding_news);
+        node.get_fault_description().or_else(describe_symptom).or_else(describe_shedding)
     } else if node.is_reachable() {
         Some(node.get_fault_description().unwrap_or_else(|| format!("node {name} responds late")))
     } else {

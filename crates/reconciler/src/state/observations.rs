@@ -75,7 +75,7 @@ impl ClusterState {
         node.observed.inventory_stalled_since = None;
         node.observed.is_shutdown_permitted = false;
         node.observed.silence_reports.clear();
-        node.observed.stalls = Default::default();
+        node.observed.load.stall_times.clear();
         node.observed.incomplete_replicas.clear();
         for volume_id in &node.index.volumes {
             let volume = self.volumes.0.get_mut(volume_id).expect("indexed volumes exist");

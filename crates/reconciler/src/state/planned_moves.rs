@@ -18,7 +18,7 @@ pub(crate) enum MoveReason {
     /// The link from the target to one of its members is cut or lossy.
     DegradedLink,
     DegradedNode,
-    RepeatedStalls,
+    Shedding,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

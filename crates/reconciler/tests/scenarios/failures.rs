@@ -355,7 +355,7 @@ fn returning_node_whose_links_connect_slowly_is_not_degraded() {
 
 #[test]
 fn links_of_new_volumes_get_time_to_connect_before_a_verdict() {
-    for (delay_seconds, is_verdict_expected) in [(2, false), (5, true)] {
+    for (delay_seconds, is_verdict_expected) in [(2, false), (14, false), (17, true)] {
         let mut model = Model::new(9, 9);
         model.run_for(Duration::from_secs(3));
         model.change_node(0, |node| node.blocks_inbound_links = true);

@@ -43,7 +43,7 @@ impl Target {
                 (None, None) => continue,
             };
             let age = context.get_age(start);
-            env.context.health_meter.record_wait(source, age);
+            env.context.health_meter.record_wait(self.record.id, source, age);
             env.context.waits.add_sample((self.record.id, direction), start..env.context.now, source);
         }
     }

@@ -96,8 +96,8 @@ fn congestion_on_all_nodes_keeps_queues_short_and_links_full() {
 }
 
 #[test]
-fn congestion_on_some_nodes_causes_no_reaction() {
-    for limited_count in [1, 3] {
+fn congestion_on_over_a_quarter_of_the_nodes_causes_no_reaction() {
+    for limited_count in [3, 5] {
         check_loaded_fleet(|world| {
             limit_nodes(world, 0..limited_count, Some(BYTES_PER_SECOND));
             offer_load(world, 10)?;

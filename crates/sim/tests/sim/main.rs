@@ -23,6 +23,7 @@ mod safeguards;
 mod salvage;
 mod scenarios;
 mod script;
+mod shedding;
 mod silent_nodes;
 mod silent_paths;
 mod snapshots;

@@ -1,0 +1,130 @@
+//! Finds the nodes for which many volumes wait, while few wait for the others. It does not ask why.
+//!
+//! A target cannot tell which end of a slow link is at fault. So a wait counts against the end that has more waits in all.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use voldrain_types::NodeId;
+use voldrain_types::health::{HealthSample, MAX_COUNTED_WAIT};
+
+use crate::state::ClusterState;
+
+/// A saturated node's wait exceeds that of this many volumes at `MAX_COUNTED_WAIT`. Fewer have deep queues of their own.
+const MIN_WAITING_VOLUME_COUNT: u32 = 2;
+/// It also exceeds this time for each of the node's members.
+const MIN_WAIT_PER_MEMBER: Duration = Duration::from_millis(8);
+/// It is also this many times the wait of the fleet's upper quartile.
+const OUTLIER_FACTOR: u32 = 4;
+const MIN_NODE_COUNT: usize = 3;
+/// A node is no slower than its peers if it does this share of the work of the busiest one that keeps up.
+const MIN_BUSIEST_WORK_SHARE: f64 = 0.7;
+
+/// What one round shows of a node that has reported work in it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct NodeWaits {
+    pub node: NodeId,
+    /// The mean sum of the waits that count against it.
+    pub wait: Duration,
+    /// The same for the fleet's upper quartile.
+    pub reference_wait: Duration,
+    /// The least `wait` of a saturated node in a quiet fleet.
+    pub min_wait: Duration,
+    /// It does far more than the median node, and no node is known to carry much more.
+    pub is_overloaded: bool,
+}
+
+impl NodeWaits {
+    /// Returns `wait` as a multiple of the least that counts as saturation.
+    pub fn get_severity(&self) -> f64 {
+        self.wait.div_duration_f64(self.min_wait.max(self.reference_wait * OUTLIER_FACTOR))
+    }
+}
+
+/// The sums over one round.
+#[derive(Default)]
+pub(super) struct WaitRound {
+    /// The integral of the waits in milliseconds times microseconds, by the target's node and the awaited one.
+    waits: FxHashMap<[NodeId; 2], u64>,
+    work_bytes: FxHashMap<NodeId, u64>,
+}
+
+impl WaitRound {
+    pub fn record_sample(&mut self, id: NodeId, sample: &HealthSample) {
+        let work_bytes = self.work_bytes.entry(id).or_default();
+        *work_bytes = work_bytes.saturating_add(sample.work_bytes);
+        // The first sample after a pause of the process covers all of it, and has measured only its end.
+        let duration_us = sample.duration_us.min(super::ROUND_DURATION.as_micros() as u64);
+        for link in sample.links.iter().filter(|link| link.total_wait_ms > 0) {
+            let wait = self.waits.entry([id, link.peer]).or_default();
+            *wait = wait.saturating_add(u64::from(link.total_wait_ms) * duration_us);
+        }
+    }
+
+    pub fn has_samples(&self, id: NodeId) -> bool {
+        self.work_bytes.contains_key(&id)
+    }
+
+    /// Sums the waits for each of the nodes that `select_ends` returns for their two ends.
+    fn sum_waits<I: IntoIterator<Item = NodeId>>(
+        &self,
+        select_ends: impl Fn([NodeId; 2]) -> I,
+    ) -> impl Fn(NodeId) -> u64 {
+        let mut sums = FxHashMap::<NodeId, u64>::default();
+        for (&ends, &wait) in &self.waits {
+            for id in select_ends(ends) {
+                sums.entry(id).and_modify(|sum| *sum = sum.saturating_add(wait)).or_insert(wait);
+            }
+        }
+        move |id| sums.get(&id).copied().unwrap_or_default()
+    }
+
+    /// Compares the nodes over a round of `duration`, and returns them from the most awaited. The `outlier_count` worst
+    /// ones do not raise the reference.
+    pub fn compare_nodes(
+        &self,
+        cluster: &ClusterState,
+        duration: Duration,
+        outlier_count: usize,
+    ) -> Vec<NodeWaits> {
+        let list_ends =
+            |[first, second]: [NodeId; 2]| std::iter::once(first).chain((second != first).then_some(second));
+        let get_total = self.sum_waits(list_ends);
+        let get_blamed = self.sum_waits(|ends| ends.into_iter().max_by_key(|id| get_total(*id)));
+        let is_working =
+            |id: &NodeId| self.work_bytes.get(id).is_some_and(|bytes| *bytes > 0 || get_total(*id) > 0);
+        let mut ids = Vec::from_iter(cluster.index.node_ids.iter().copied().filter(is_working));
+        if ids.len() < MIN_NODE_COUNT {
+            return Vec::new();
+        }
+        ids.sort_by_key(|id| Reverse(get_blamed(*id)));
+        let (outliers, others) = ids.split_at(outlier_count.min(ids.len() / 2));
+        // A frozen node reports nothing, and the waits for it say nothing about its peers either.
+        let is_outlier = |id: &NodeId| outliers.contains(id) || !is_working(id);
+        let get_residual = self
+            .sum_waits(|ends| (!ends.iter().any(is_outlier)).then(|| list_ends(ends)).into_iter().flatten());
+        let mut residuals = Vec::from_iter(others.iter().map(|id| Reverse(get_residual(*id))));
+        let Reverse(reference) =
+            *residuals.select_nth_unstable((ids.len() / 4).saturating_sub(outliers.len())).1;
+        let get_mean = |sum: u64| Duration::from_millis(sum / (duration.as_micros() as u64).max(1));
+        let mut nodes = Vec::from_iter(ids.iter().map(|&node| {
+            NodeWaits {
+                node,
+                wait: get_mean(get_blamed(node)),
+                reference_wait: get_mean(reference),
+                min_wait: (MAX_COUNTED_WAIT * MIN_WAITING_VOLUME_COUNT + MAX_COUNTED_WAIT / 2)
+                    .max(MIN_WAIT_PER_MEMBER * cluster.nodes[&node].index.volumes.len() as u32),
+                is_overloaded: false,
+            }
+        }));
+        let get_work = |waits: &NodeWaits| self.work_bytes[&waits.node] as f64;
+        let median_work = crate::degradation::get_median(nodes.iter().map(get_work));
+        let busiest_work =
+            nodes.iter().filter(|waits| waits.wait < waits.min_wait).map(get_work).fold(0.0, f64::max);
+        let max_work =
+            (median_work * crate::degradation::OVERLOAD_FACTOR).max(busiest_work * MIN_BUSIEST_WORK_SHARE);
+        nodes.iter_mut().for_each(|waits| waits.is_overloaded = get_work(waits) > max_work);
+        nodes
+    }
+}
