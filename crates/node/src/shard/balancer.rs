@@ -7,15 +7,11 @@ use std::time::Duration;
 
 use voldrain_types::Timestamp;
 
-/// A thread passes half of its load to an unused one if it uses more than this fraction of a core, and its rounds are
-/// longer than `SPLIT_ROUND_DURATION`. The load alone says little, because the cost of an event falls as rounds grow.
-const SPLIT_LOAD: f64 = 0.75;
-const SPLIT_ROUND_DURATION: Duration = Duration::from_micros(500);
-/// The time constant of the averages that are compared with those limits.
-const TIME_CONSTANT: Duration = Duration::from_millis(30);
-/// Two threads are merged if the sum of their loads is below `SPLIT_LOAD`. They are also merged if it is below this,
-/// and their rounds together are shorter than `SPLIT_ROUND_DURATION`.
-const MAX_MERGED_LOAD: f64 = 1.25;
+/// A thread passes half of its load to an unused one if it is busy for more than this fraction of the time, and two
+/// threads are merged if their sum is below it. A busier thread needs longer than a stall lasted to clear its backlog.
+const MAX_LOAD: f64 = 0.55;
+/// The time constant of the average that causes a split.
+const TIME_CONSTANT: Duration = Duration::from_millis(10);
 /// The time between two attempts to merge. It doubles when a split undoes a merge.
 const MIN_MERGE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_MERGE_INTERVAL: Duration = Duration::from_secs(16);
@@ -23,17 +19,14 @@ const MAX_MERGE_INTERVAL: Duration = Duration::from_secs(16);
 /// What a thread has measured since its last report.
 pub(super) struct LoadReport<BusyTimes> {
     pub duration: Duration,
-    /// The mean time from the end of one wait for events to the start of the next, weighted by that time. An event
-    /// that finds the thread busy waits for half of it on average.
-    pub round_duration: Duration,
-    /// The index and the busy time of each of the thread's shards.
+    /// The index and the busy time of each of the thread's shards, which includes the time in which it was preempted.
     pub busy_times: BusyTimes,
 }
 
 #[derive(Clone, Default)]
 struct ShardLoad {
     thread_index: usize,
-    /// An exponential moving average, as a fraction of a core.
+    /// An exponential moving average, as a fraction of the time.
     recent_load: f64,
     /// Since `Balancer::interval_start`.
     busy_time: Duration,
@@ -42,8 +35,6 @@ struct ShardLoad {
 /// There are as many threads as shards, and all shards start on the first.
 pub(super) struct Balancer {
     shards: Vec<ShardLoad>,
-    /// For each thread, an exponential moving average of `LoadReport::round_duration`.
-    round_durations: Vec<Duration>,
     interval_start: Timestamp,
     merge_interval: Duration,
     merged_at: Option<Timestamp>,
@@ -54,7 +45,6 @@ impl Balancer {
     pub fn new(shard_count: usize) -> Self {
         Self {
             shards: vec![ShardLoad::default(); shard_count],
-            round_durations: vec![Duration::ZERO; shard_count],
             interval_start: Timestamp::ZERO,
             merge_interval: MIN_MERGE_INTERVAL,
             merged_at: None,
@@ -89,8 +79,6 @@ impl Balancer {
             shard.recent_load += weight * (busy_time.div_duration_f64(report.duration) - shard.recent_load);
             shard.busy_time += busy_time;
         }
-        let round_duration = &mut self.round_durations[thread_index];
-        *round_duration = round_duration.mul_f64(1.0 - weight) + report.round_duration.mul_f64(weight);
         !self.is_stopped && (self.split_thread(now, thread_index) || self.merge_threads(now))
     }
 
@@ -105,10 +93,7 @@ impl Balancer {
 
     fn split_thread(&mut self, now: Timestamp, thread_index: usize) -> bool {
         let load: f64 = self.iter_shards(thread_index).map(|shard| shard.recent_load).sum();
-        if load <= SPLIT_LOAD
-            || self.round_durations[thread_index] <= SPLIT_ROUND_DURATION
-            || self.iter_shards(thread_index).count() < 2
-        {
+        if load <= MAX_LOAD || self.iter_shards(thread_index).count() < 2 {
             return false;
         }
         let unused_index = (0..self.shards.len()).find(|index| self.iter_shards(*index).next().is_none());
@@ -151,10 +136,7 @@ impl Balancer {
         let [(source_time, source_index), (destination_time, destination_index), ..] = busy_times[..] else {
             return false;
         };
-        let has_short_rounds = self.round_durations[source_index] + self.round_durations[destination_index]
-            < SPLIT_ROUND_DURATION;
-        let max_load = if has_short_rounds { MAX_MERGED_LOAD } else { SPLIT_LOAD };
-        if (source_time + destination_time).div_duration_f64(duration) >= max_load {
+        if (source_time + destination_time).div_duration_f64(duration) >= MAX_LOAD {
             return false;
         }
         for shard in self
@@ -184,16 +166,11 @@ mod tests {
     struct Fixture {
         balancer: Balancer,
         now: Timestamp,
-        round_duration: Duration,
     }
 
     impl Fixture {
         fn new() -> Self {
-            Self {
-                balancer: Balancer::new(4),
-                now: Timestamp::ZERO,
-                round_duration: Duration::from_millis(1),
-            }
+            Self { balancer: Balancer::new(4), now: Timestamp::ZERO }
         }
 
         /// Offers `loads` for `duration_ms`, of which a thread carries at most 1, and returns the number of changes.
@@ -206,8 +183,7 @@ mod tests {
                     let shards = (0..4).filter(|index| thread_indexes[*index] == thread_index);
                     let scale = shards.clone().map(|index| loads[index]).sum::<f64>().max(1.0);
                     let busy_times = shards.map(|index| (index, WINDOW.mul_f64(loads[index] / scale)));
-                    let report =
-                        LoadReport { duration: WINDOW, round_duration: self.round_duration, busy_times };
+                    let report = LoadReport { duration: WINDOW, busy_times };
                     change_count += usize::from(self.balancer.handle_report(self.now, thread_index, report));
                 }
             }
@@ -223,22 +199,12 @@ mod tests {
     fn thread_count_follows_the_load() {
         let mut fixture = Fixture::new();
         for (load, duration_ms, expected_count) in
-            [(0.15, 5000, 1), (0.3, 100, 2), (0.9, 100, 4), (0.3, 1000, 2), (0.0, 1000, 1)]
+            [(0.12, 5000, 1), (0.25, 30, 2), (0.9, 30, 4), (0.25, 1000, 2), (0.0, 1000, 1)]
         {
             fixture.apply_loads([load; 4], duration_ms);
             assert_eq!(fixture.balancer.count_used_threads(), expected_count, "at a load of {load}");
             assert_eq!(fixture.apply_loads([load; 4], 60_000), 0, "at a load of {load}");
         }
-    }
-
-    #[test]
-    fn busy_thread_with_short_rounds_keeps_its_shards_and_takes_more() {
-        let mut fixture = Fixture::new();
-        fixture.apply_loads([0.22; 4], 1000);
-        assert_eq!(fixture.balancer.count_used_threads(), 2);
-        fixture.round_duration = Duration::from_micros(100);
-        assert_eq!(fixture.apply_loads([0.22; 4], 60_000), 1);
-        assert_eq!(fixture.balancer.count_used_threads(), 1);
     }
 
     #[test]
@@ -252,7 +218,7 @@ mod tests {
     fn periodic_bursts_rarely_meet_a_merged_thread() {
         let mut fixture = Fixture::new();
         let mut run_minute = || -> usize {
-            (0..60).map(|_| fixture.apply_loads([0.3; 4], 200) + fixture.apply_loads([0.05; 4], 800)).sum()
+            (0..60).map(|_| fixture.apply_loads([0.25; 4], 200) + fixture.apply_loads([0.05; 4], 800)).sum()
         };
         run_minute();
         assert!(run_minute() <= 8);

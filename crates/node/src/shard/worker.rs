@@ -6,7 +6,6 @@
 //! That thread forwards the next event of each socket, upon which the shard registers the socket anew.
 
 use std::io;
-use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -53,8 +52,6 @@ pub(super) struct Worker {
     window_start: Timestamp,
     /// The thread's CPU time at `window_start`.
     window_cpu_time: Duration,
-    /// The sum of the squared durations of the rounds since `window_start`, in seconds.
-    squared_round_sum: f64,
     /// When the thread may submit disk I/O itself again.
     submission_resumes_at: Timestamp,
     /// Last, so that it is dropped after the shards.
@@ -84,7 +81,6 @@ impl Worker {
             timer_deadline: Timestamp::ZERO,
             receive_buffer: ReceiveBuffer::default(),
             window_cpu_time: Duration::ZERO,
-            squared_round_sum: 0.0,
             submission_resumes_at: Timestamp::ZERO,
             notifier,
         })
@@ -125,8 +121,8 @@ impl Worker {
         let (mut events, mut has_standby) = (mio::Events::with_capacity(MAX_EVENT_COUNT), false);
         while !self.is_finished() {
             has_standby = has_standby || standby.is_present();
-            let mut round = match self.run_round(&mut events, has_standby.then_some(submitter)) {
-                Ok(round) => round,
+            let mut now = match self.run_round(&mut events, has_standby.then_some(submitter)) {
+                Ok(now) => now,
                 Err(error) => {
                     submitter.submit_batches();
                     return Some((self, Err(error)));
@@ -134,22 +130,21 @@ impl Worker {
             };
             if submitter.has_batches() {
                 self = standby.lend_during(self, || submitter.submit_batches())?;
-                round.end = self.record_submission(round.end);
+                now = self.record_submission(now);
             }
-            self.squared_round_sum += (round.end - round.start).as_secs_f64().powi(2);
-            if round.end >= self.window_start + LOAD_WINDOW {
-                self.finish_load_window(round.end);
+            if now >= self.window_start + LOAD_WINDOW {
+                self.finish_load_window(now);
             }
         }
         Some((self, Ok(())))
     }
 
-    /// Waits for events, and returns the period in which it handled them.
+    /// Waits for events, and returns the time at which it has handled them.
     fn run_round(
         &mut self,
         events: &mut mio::Events,
         submitter: Option<&mut LocalSubmitter>,
-    ) -> io::Result<Range<Timestamp>> {
+    ) -> io::Result<Timestamp> {
         self.wait_for_events(events)?;
         let polled_at = self.shard_set.get_time();
         self.threads.set_busy_since(self.index, polled_at);
@@ -162,7 +157,7 @@ impl Worker {
             self.run_shards(polled_at, submitter.filter(|_| polled_at >= self.submission_resumes_at))?;
         self.set_timer(now)?;
         self.threads.set_busy_since(self.index, Timestamp::ZERO);
-        Ok(polled_at..now)
+        Ok(now)
     }
 
     /// Accounts for the submission that began at `start`, and returns the time.
@@ -261,14 +256,8 @@ impl Worker {
             return;
         }
         let cpu_ratio = self.window_cpu_time.saturating_sub(previous_cpu_time).div_duration_f64(busy_time);
-        // A further thread does not help against time in which this one was preempted.
-        let busy_times = self
-            .shards
-            .iter()
-            .map(|shard| (shard.core.index.into(), shard.busy_time.mul_f64(cpu_ratio.min(1.0))));
-        let round_duration =
-            Duration::from_secs_f64(std::mem::take(&mut self.squared_round_sum) / busy_time.as_secs_f64());
-        self.threads.report_load(now, self.index, LoadReport { duration, round_duration, busy_times });
+        let busy_times = self.shards.iter().map(|shard| (shard.core.index.into(), shard.busy_time));
+        self.threads.report_load(now, self.index, LoadReport { duration, busy_times });
         for shard in &mut self.shards {
             shard.unsampled_cpu_time += std::mem::take(&mut shard.busy_time).mul_f64(cpu_ratio);
         }
