@@ -19,6 +19,8 @@ const STANDBY_SPREAD_PER_PEER: Duration = Duration::from_millis(20);
 const STANDBY_SPREADS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 const DEGRADED_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const FULL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Replies on this many links to other peers show that this node is not the cause of a link's silence.
+const MIN_ANSWERING_LINK_COUNT: usize = 8;
 const MAX_UNANSWERED_PROBES: usize = 16;
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -360,9 +362,13 @@ impl Links {
         None
     }
 
-    /// Finds out whether the silence of one link is this node's own. Returns false if it has done so recently.
-    pub fn probe_all_links(&mut self, now: Timestamp) -> bool {
-        let is_due = now >= self.next_full_probe_at;
+    /// Finds out whether the silence of a link to `node` is this node's own. Returns false if it has done so recently,
+    /// or if the replies since `silent_at` show that. Among hundreds of peers, some link is silent most of the time.
+    pub fn probe_all_links(&mut self, now: Timestamp, node: NodeId, silent_at: Timestamp) -> bool {
+        let mut answering_links =
+            self.links.iter().filter(|(key, link)| key.node != node && link.last_reply_at > silent_at);
+        let is_due =
+            now >= self.next_full_probe_at && answering_links.nth(MIN_ANSWERING_LINK_COUNT - 1).is_none();
         if is_due {
             self.next_full_probe_at = now + FULL_PROBE_INTERVAL;
             self.list_live_links().into_iter().for_each(|key| _ = self.probe_link(key));
@@ -474,9 +480,9 @@ impl Links {
 mod tests {
     use super::*;
 
-    #[test]
-    fn returning_node_opens_few_standby_links_at_once() {
-        let (mut links, mut outputs) = (Links::new(RunId(1)), VecDeque::new());
+    /// Returns links to 300 peers, which are not open yet.
+    fn create_links() -> (Links, FxHashSet<LinkKey>) {
+        let mut links = Links::new(RunId(1));
         let keys = FxHashSet::from_iter((1..=300).map(|id| LinkKey {
             node: NodeId(id),
             shard: 0,
@@ -493,6 +499,30 @@ mod tests {
             links.peers.insert(key.node, peer);
         }
         links.set_persistent_links(Timestamp::ZERO, &keys);
+        (links, keys)
+    }
+
+    #[test]
+    fn silent_link_causes_probes_only_while_few_others_answer() {
+        let count_probes = |answering_count, replied_at_ms| {
+            let ((mut links, keys), mut outputs) = (create_links(), VecDeque::new());
+            keys.iter().for_each(|key| links.handle_up(*key, &mut outputs));
+            for key in keys.iter().filter(|key| key.node != NodeId(1)).take(answering_count) {
+                links.record_reply(Duration::from_millis(replied_at_ms), *key);
+            }
+            let now = Duration::from_millis(300);
+            links.probe_all_links(now, NodeId(1), Duration::from_millis(200));
+            links.send_barriers(now, &mut outputs);
+            outputs.len()
+        };
+        assert_eq!(count_probes(MIN_ANSWERING_LINK_COUNT, 250), 0);
+        assert_eq!(count_probes(MIN_ANSWERING_LINK_COUNT - 1, 250), 300);
+        assert_eq!(count_probes(299, 150), 300);
+    }
+
+    #[test]
+    fn returning_node_opens_few_standby_links_at_once() {
+        let ((mut links, keys), mut outputs) = (create_links(), VecDeque::new());
         let counts = Vec::from_iter((1..=10).map(|second| {
             links.handle_tick(Duration::from_secs(second), |_, _| false, &mut outputs);
             outputs.drain(..).count()

@@ -303,7 +303,8 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         let deadline =
             links.silences.record_silence(now, key, silence, links.round_trips.get_peak(now, key.node));
         let Some(deadline) = deadline else { return };
-        let has_probes = self.context.links.probe_all_links(now);
+        // Replies that were under way when the silence began do not count.
+        let has_probes = self.context.links.probe_all_links(now, key.node, now.saturating_sub(duration / 2));
         self.schedule_tick(if has_probes { now } else { deadline }.max(now + Duration::from_millis(1)));
         if now >= deadline {
             tracing::warn!(node = %key.node, silence_ms = duration.as_millis(), "closing a silent link");
