@@ -14,6 +14,7 @@ pub use info::{read_excess_round_trip, read_tcp_info};
 pub use pacing::{SendPacer, compute_send_interval};
 
 /// From `linux/tcp.h`.
+const TCP_QUICKACK: libc::c_int = 12;
 const TCP_THIN_LINEAR_TIMEOUTS: libc::c_int = 16;
 /// Likewise, since Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;

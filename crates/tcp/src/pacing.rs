@@ -14,7 +14,7 @@ const MAX_SEND_INTERVAL: Duration = Duration::from_millis(128);
 const MAX_HELD_BYTES: usize = 64 << 10;
 /// Linux delays an acknowledgement for less than the socket's minimum RTO, and for 40 ms at most. So that minimum is
 /// raised to this multiple of the send interval, within `RAISED_RTOS`.
-const RTO_FACTOR: u32 = 6;
+const RTO_FACTOR: u32 = 16;
 const RAISED_RTOS: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(56)];
 
 /// Returns the send interval for a queueing delay. Zero means that nothing is held.
@@ -70,6 +70,15 @@ impl SendPacer {
         }
     }
 
+    /// Lets the acknowledgement of the next message on `socket` wait too. Call it after each send.
+    ///
+    /// Once a delayed acknowledgement has found no message to ride on, Linux sends the following ones at once.
+    pub fn delay_next_ack(&self, socket: &impl AsFd) {
+        if self.raised_rto.is_some() {
+            _ = crate::set_option(socket.as_fd(), crate::TCP_QUICKACK, 0);
+        }
+    }
+
     /// Keeps the present value while it is near the ideal one, because each change is a system call.
     fn select_rto(&self, interval: Duration) -> Option<Duration> {
         let [min_rto, max_rto] = RAISED_RTOS;
@@ -110,10 +119,24 @@ mod tests {
     #[test]
     fn minimum_rto_follows_large_changes_of_the_interval_and_ends_with_it() {
         let (mut pacer, socket) = (SendPacer::default(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        let rtos_ms = [1, 4, 5, 3, 32, 2, 0].map(|interval_ms| {
+        let rtos_ms = [0, 1, 2, 3, 32, 1, 0].map(|interval_ms| {
             pacer.adjust_ack_delay(&socket, from_ms(interval_ms));
             pacer.raised_rto.map_or(0, |rto| rto.as_millis())
         });
-        assert_eq!(rtos_ms, [0, 24, 24, 24, 56, 12, 0]);
+        assert_eq!(rtos_ms, [0, 16, 32, 48, 48, 16, 0]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn next_acknowledgement_is_delayed_only_while_the_socket_is_paced() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut pacer = SendPacer::default();
+        let quick_ack_states = [0, 4].map(|interval_ms| {
+            pacer.adjust_ack_delay(&socket, from_ms(interval_ms));
+            pacer.delay_next_ack(&socket);
+            socket2::SockRef::from(&socket).tcp_quickack().unwrap()
+        });
+        assert_eq!(quick_ack_states, [true, false]);
     }
 }
