@@ -5,7 +5,7 @@ use voldrain_types::{DemotionVerdict, Feature, LagReport, Member, NodeId, Volume
 
 use crate::RecordKey;
 use crate::redundancy::is_member_leaving;
-use crate::state::{ClusterState, MoveReason, MoveStage, Priority, Volume};
+use crate::state::{ClusterState, MoveReason, Priority, Volume};
 
 /// Each costs two writes to the store.
 const DEFAULT_SETTINGS_PER_STEP: usize = 32;
@@ -35,29 +35,37 @@ fn can_grant(cluster: &ClusterState, volume: &Volume, report: &LagReport, node: 
     let is_available = |member: &Member| {
         !cluster.is_disk_lost(member) && !cluster.nodes[&member.node].observed.is_shutdown_permitted
     };
-    // The drop or the retirement of another member needs this one in sync, and a switchover is faster with it.
-    // A move stays prepared only while it cannot switch over.
-    let is_needed_in_sync = (volume.get_move())
-        .is_some_and(|planned| planned.destination == node || planned.stage == MoveStage::Prepared)
-        || record
-            .iter_required_members()
-            .any(|member| member.node != node && is_member_leaving(cluster, volume, member));
+    let is_needed_in_sync = is_needed_in_sync(cluster, volume, node);
     report.membership_version == record.membership_version
         && volume.get_quorum().can_demote(node, is_available)
         && !volume.is_restoring()
         && !is_needed_in_sync
 }
 
-/// Whether the volume's planned move waits for a readmission. A new target has no grant, so its first write would wait for
-/// the whole backlog of the lagging member.
+/// Whether a move, a drop or a retirement would wait for the readmission of the member on `node`.
+fn is_needed_in_sync(cluster: &ClusterState, volume: &Volume, node: NodeId) -> bool {
+    let record = volume.get_record();
+    let is_leaving = |member: &&Member| member.node != node && is_member_leaving(cluster, volume, member);
+    let staying = record.iter_required_members().filter(|member| member.node != node && !is_leaving(member));
+    let mut leaving = record.iter_required_members().filter(is_leaving);
+    // A retirement follows the move, whose new target needs its own grant for a member that lags.
+    let is_due =
+        |member: &Member| !(volume.is_move_in_progress() && cluster.nodes[&member.node].is_retiring());
+    volume.get_move().is_some_and(|planned| planned.destination == node)
+        || leaving.any(is_due) && volume.get_quorum().find_shortfall(staying).is_some()
+}
+
+/// Whether the volume's planned move waits for the readmission of its destination, whose first read would otherwise wait
+/// for its whole backlog. Any other member may lag, because the new target inherits the set and asks for a grant.
 pub fn delays_switchover(volume: &Volume) -> bool {
-    let is_urgent = volume.get_move().is_some_and(|planned| {
-        matches!(
+    volume.get_move().is_some_and(|planned| {
+        let is_urgent = matches!(
             planned.reason,
             MoveReason::DegradedLink | MoveReason::DegradedNode | MoveReason::HostPath | MoveReason::Shedding
-        )
-    });
-    !is_urgent && volume.get_quorum().iter_lagging_members().any(|member| volume.is_member_ready(member))
+        );
+        !is_urgent
+            && volume.get_quorum().iter_lagging_members().any(|member| member.node == planned.destination)
+    })
 }
 
 fn write_setting(cluster: &mut ClusterState, id: VolumeId, priority: Priority, is_allowed: bool) {

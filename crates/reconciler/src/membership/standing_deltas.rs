@@ -10,8 +10,8 @@ use crate::placement::{Placement, Reservations, build_placement, choose_node};
 use crate::redundancy::{count_copies, is_member_leaving};
 use crate::state::{ClusterState, Node, Volume};
 
-/// How long a retirement waits for a new standing delta.
-const READY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a retirement waits for a new standing delta. In a large wave some delta of every node takes all of it.
+const READY_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a failure the delta follows the drop this much later, so that it competes with no failover.
 const FAILURE_DELAY: Duration = Duration::from_secs(2);
 /// How long a volume does without a standing delta that found no node, or that has given up its space.

@@ -14,7 +14,7 @@ use crate::{Config, PacingConfig};
 /// The pauses of one batch arrive together, and count as one signal.
 const DECREASE_INTERVAL: Duration = Duration::from_millis(50);
 /// See journal/patch-cycle-at-scale.md.
-const NODES_PER_MIN_SLOT: usize = 4;
+const NODES_PER_MIN_SLOT: usize = 2;
 /// On slow disks every pause is long, and fewer moves would not shorten it. So a pause signals
 /// congestion only if it also exceeds the shortest recent one by this factor.
 const CONGESTION_FACTOR: u32 = 3;

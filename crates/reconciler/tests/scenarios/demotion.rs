@@ -171,9 +171,10 @@ fn retirement_waits_for_the_readmission_and_allows_no_further_grant() {
 }
 
 #[test]
-fn planned_switchover_waits_for_the_readmission_and_allows_no_further_grant() {
+fn switchover_waits_for_the_readmission_of_its_only_destination_and_allows_no_further_grant() {
     let mut model = create_cluster(3);
     assert!(model.request_demotion(2));
+    model.drain(&[1], "firmware", false);
     model.drain(&[0], "patch", false);
     model.run_for(2 * SECOND);
     assert_eq!(model.read_stored_record().target_node, get_node_id(0));
@@ -207,8 +208,25 @@ fn drain_prefers_the_destination_that_is_in_sync() {
         assert!(model.request_demotion(lagging_index));
         model.drain(&[0], "patch", false);
         model.run_for(SECOND);
-        assert_eq!(model.get_volume().moving_to, Some(get_name(expected_index)));
+        let record = model.read_stored_record();
+        assert_eq!(record.target_node, get_node_id(expected_index));
+        assert_eq!(record.lagging_nodes, [get_node_id(lagging_index)]);
     }
+}
+
+#[test]
+fn drain_replaces_a_destination_that_starts_to_lag() {
+    let mut model = create_cluster(3);
+    model.drain(&[0], "patch", false);
+    model.wait_until("the plan", |model| model.get_volume().moving_to.is_some());
+    let (lagging_index, expected_index) =
+        if model.get_volume().moving_to == Some(get_name(1)) { (1, 2) } else { (2, 1) };
+    // The report of a grant that preceded the plan.
+    model.nodes.iter_mut().for_each(|node| node.lagging_nodes = vec![get_node_id(lagging_index)]);
+    let report = model.build_lag_report(0, VolumeId(1));
+    model.send_lag_report(report);
+    model.run_for(SECOND);
+    assert_eq!(model.read_stored_record().target_node, get_node_id(expected_index));
 }
 
 #[test]

@@ -248,13 +248,13 @@ fn long_pauses_shrink_the_batches() {
 }
 
 #[test]
-fn long_pauses_leave_a_large_fleet_one_move_for_every_four_nodes() {
+fn long_pauses_leave_a_large_fleet_one_move_for_every_two_nodes() {
     let batches = measure_fleet_batches(
         Model::with_config(180, 3, build_window_config()),
         Duration::from_millis(1),
         Duration::from_millis(100),
     );
-    assert_eq!(batches[batches.len() / 2], 180 / 4, "{batches:?}");
+    assert_eq!(batches[batches.len() / 2], 180 / 2, "{batches:?}");
 }
 
 #[test]

@@ -75,7 +75,7 @@ fn retirement_waits_only_briefly_for_a_delta_that_never_becomes_ready() {
     model.change_node(3, |node| node.has_silent_links = true);
     model.drain(&[1], "patch", true);
     let duration = model.wait_for_state(&[1], NodeState::Retired);
-    assert!((Duration::from_secs(2)..Duration::from_secs(3)).contains(&duration), "{duration:?}");
+    assert!((Duration::from_secs(1)..Duration::from_secs(2)).contains(&duration), "{duration:?}");
     model.run_for(Duration::from_secs(60));
     assert!(count_deltas(&model) <= 3, "{:?}", model.get_counters());
 }

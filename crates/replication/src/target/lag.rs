@@ -10,7 +10,7 @@ use std::time::Duration;
 use voldrain_storage::Entry;
 use voldrain_types::{BLOCK_SIZE, SequenceNumber, Timestamp};
 
-use super::member::MemberState;
+use super::member::{MemberState, SessionState};
 use super::{Target, TargetEnv};
 use crate::context::Context;
 use crate::flow::{Class, Direction, Turn, TurnOutcome};
@@ -48,6 +48,12 @@ impl CatchUpPace {
 }
 
 impl MemberState {
+    /// Returns the last entry that is durable on the member, if it lacks only entries of the log. That includes a member
+    /// with a backlog from an earlier epoch, which is not complete until it has stored all of that.
+    pub(super) fn get_stored_sequence(&self) -> Option<SequenceNumber> {
+        (matches!(self.state, SessionState::Streaming { .. }) && !self.is_behind()).then_some(self.durable)
+    }
+
     /// Returns when the member will have stalled, unless its disk finishes an entry of any volume, or its link delivers
     /// a reply, before then. `None` if it owes neither.
     pub(super) fn find_stall_time(&self, context: &Context, min_duration: Duration) -> Option<Timestamp> {
@@ -66,8 +72,7 @@ impl Target {
     /// Returns from when the lag of the demoted member may grow.
     pub(super) fn find_lag_growth_time(&self, context: &Context) -> Option<Timestamp> {
         let member = self.members.get_demoted().filter(|_| context.masking.may_raise_lag(&context.config))?;
-        // It reports no progress until it is complete.
-        if !member.is_complete() {
+        if !member.can_follow_log() {
             return Some(Timestamp::ZERO);
         }
         // Otherwise a member that stalls often would never be readmitted, and the leader may be waiting for that.
@@ -82,7 +87,7 @@ impl Target {
     pub(super) fn limit_lag(&mut self, context: &Context, durable: SequenceNumber) -> SequenceNumber {
         let Some(member) = self.members.get_demoted() else { return durable };
         let (committed, acknowledged) = (self.log.committed.sequence, self.log.acknowledged);
-        let stored = member.get_complete_sequence().unwrap_or(committed).min(durable).max(committed);
+        let stored = member.get_stored_sequence().unwrap_or(committed).min(durable).max(committed);
         let may_grow = self.find_lag_growth_time(context).is_some_and(|time| time <= context.now);
         let has_expired = self.demotion.has_grant_expired(member.progress_at);
         let mut entries = self.log.entries.iter().take_while(|entry| entry.position.sequence <= durable);
@@ -93,7 +98,8 @@ impl Target {
         *limit_bytes = limit_bytes.saturating_sub(stored_bytes / DECAY_DIVISOR);
         for entry in entries {
             lag_bytes += sum_bytes([entry]);
-            if may_grow {
+            // The entries up to the epoch's first are the lag that this target has inherited.
+            if may_grow || Some(entry.position.sequence) <= self.activation.first_sequence {
                 // The margin is for the writes that arrive between the end of the stall and this volume's turn.
                 *limit_bytes = (*limit_bytes).max(lag_bytes + lag_bytes / DECAY_DIVISOR + sum_bytes([entry]));
             } else if lag_bytes > *limit_bytes {
@@ -139,7 +145,7 @@ impl Target {
         let class = if is_starved { Class::Starved } else { class };
         while member.has_unsent_entries(&self.log)
             && !member.is_waiting_for_space
-            && (member.sum_bytes_in_flight(extra_count) < max_flight_bytes || !member.is_complete())
+            && (member.sum_bytes_in_flight(extra_count) < max_flight_bytes || member.is_behind())
         {
             if flow.usage.get_bytes(now) >= quantum_end {
                 return TurnOutcome::Yielded;

@@ -411,7 +411,7 @@ impl Target {
             self.log.acknowledge_through(durable);
         }
         let demoted =
-            self.members.iter().filter(|member| member.is_demoted).map(MemberState::get_complete_sequence);
+            self.members.iter().filter(|member| member.is_demoted).map(MemberState::get_stored_sequence);
         let committable = find_common_position(demoted.chain([Some(durable)]));
         if let Some(sequence) = committable.filter(|sequence| *sequence > self.log.committed.sequence) {
             self.commit(env, sequence);

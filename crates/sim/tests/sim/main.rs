@@ -29,4 +29,5 @@ mod silent_paths;
 mod snapshots;
 mod store_rollback;
 mod unproven_advice;
+mod wave_time;
 mod wrong_disks;
