@@ -109,7 +109,8 @@ pub struct ReplicationConfig {
     pub handoff_timeout: Duration,
     /// How long a volume may make no progress with its host requests before the path is reported inaccessible.
     pub hold_limit: Duration,
-    /// The age at which any host request is returned to its host. Linux resets a controller after 30 s.
+    /// The age at which a host request that waits for its turn is returned to its host. One that has started gets
+    /// up to 5 s more. Linux resets a controller after 30 s.
     pub request_timeout: Duration,
     /// The age at which a host request no longer waits for its volume's rate limits. The time until
     /// `request_timeout` is for the backlog that is then released.

@@ -26,6 +26,8 @@ mod salvage;
 mod slow_disks;
 #[path = "replicators/snapshot_reads.rs"]
 mod snapshot_reads;
+#[path = "replicators/starvation.rs"]
+mod starvation;
 #[path = "replicators/waits.rs"]
 mod waits;
 #[path = "../../engine/tests/store/weak_checksums.rs"]

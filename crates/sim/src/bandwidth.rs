@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use voldrain_history::Operation;
 use voldrain_types::{DiskKey, Timestamp};
 
+use crate::host::DeepLoad;
 use crate::network::Machine;
 use crate::network::delays::{InterfaceBandwidth, InterfaceQueue, get_transfer_time};
 use crate::{Failure, World};
@@ -109,6 +111,12 @@ impl World {
         self.iter_queues().for_each(|queue| queue.capacity = capacity);
     }
 
+    /// Limits the present egress and ingress queues in packets too. Each message is one packet, which takes
+    /// `1 / packets_per_second` in addition to its bytes.
+    pub fn set_packet_rate(&mut self, packets_per_second: u32) {
+        self.iter_queues().for_each(|queue| queue.packet_time = Duration::from_secs(1) / packets_per_second);
+    }
+
     /// Returns the largest share of its bytes that one of those queues has dropped since the last call.
     pub fn take_max_drop_share(&mut self) -> f64 {
         let shares = self.iter_queues().map(|queue| {
@@ -134,11 +142,35 @@ impl World {
     /// Keeps `depth` writes of `block_count` blocks in flight from a host to each of `volume_indexes`, and none
     /// if that is empty.
     pub fn set_deep_writes(&mut self, host: usize, volume_indexes: &[usize], depth: usize, block_count: u32) {
+        let load = DeepLoad { depth, operations: &[Operation::Write], block_count, ..DeepLoad::default() };
+        self.set_deep_load(host, volume_indexes, load);
+    }
+
+    /// Like `set_deep_writes`, with `depth` reads and `depth` writes. One in 20 has `block_count` blocks, and the others one.
+    pub fn set_deep_mix(&mut self, host: usize, volume_indexes: &[usize], depth: usize, block_count: u32) {
+        let (operations, requests_per_large_request) = (&[Operation::Read, Operation::Write], Some(20));
+        let load =
+            DeepLoad { depth, operations, block_count, requests_per_large_request, ..DeepLoad::default() };
+        self.set_deep_load(host, volume_indexes, load);
+    }
+
+    fn set_deep_load(&mut self, host: usize, volume_indexes: &[usize], load: DeepLoad) {
         let records = Vec::from_iter(self.environment.monitor.records.values());
         let volumes = volume_indexes.iter().map(|index| records[*index].uuid).collect();
-        let process = self.hosts.get_mut(&host).expect("the host exists");
-        process.deep_writes = crate::host::DeepWrites { volumes, depth, block_count };
+        self.hosts.get_mut(&host).expect("the host exists").deep_load = DeepLoad { volumes, ..load };
         self.wake_machine(Machine::Host(host));
+    }
+
+    /// Returns the longest pause of a volume's reads or writes that has ended since the last call, or has not ended.
+    pub fn take_max_pause(&mut self) -> Duration {
+        let starts = self.hosts.values().filter_map(|host| host.find_pause_start());
+        let open_pause = starts.min().map_or(Duration::ZERO, |start| self.environment.now - start);
+        std::mem::take(&mut self.environment.monitor.max_pause).max(open_pause)
+    }
+
+    /// Returns how many requests have completed since the last call.
+    pub fn take_completed_count(&mut self) -> u64 {
+        std::mem::take(&mut self.environment.monitor.completed_request_count)
     }
 
     /// Returns the longest time that a request has taken since the last call.

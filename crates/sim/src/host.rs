@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::IoSlice;
+use std::iter::repeat;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -40,11 +41,22 @@ struct PendingRequest {
 
 /// A closed-loop load that is limited only by the cluster.
 #[derive(Clone, Default)]
-pub struct DeepWrites {
+pub struct DeepLoad {
     pub volumes: Vec<Uuid>,
-    /// The requests in flight to each volume.
+    /// The requests in flight to each volume, for each of `operations`.
     pub depth: usize,
+    pub operations: &'static [Operation],
     pub block_count: u32,
+    /// If set, only one request in this many has `block_count` blocks, and the others have one.
+    pub requests_per_large_request: Option<u32>,
+}
+
+/// The reads of one volume that are in flight, or its other requests.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    request_count: usize,
+    /// Since when none of them has completed.
+    pause_start: Timestamp,
 }
 
 pub struct HostProcess {
@@ -54,10 +66,12 @@ pub struct HostProcess {
     connections: BTreeMap<Socket, ConnectionId>,
     pub volumes: BTreeMap<VolumeKey, VolumeInfo>,
     requests: BTreeMap<u64, PendingRequest>,
+    /// By volume, and by whether they are reads.
+    backlogs: BTreeMap<(Uuid, bool), Backlog>,
     /// The volumes whose forced detach from this host has returned. The host is not told.
     displaced_volumes: BTreeSet<Uuid>,
     pub is_loading: bool,
-    pub deep_writes: DeepWrites,
+    pub deep_load: DeepLoad,
     next_request_at: Timestamp,
 }
 
@@ -73,9 +87,10 @@ impl HostProcess {
             connections: BTreeMap::new(),
             volumes: BTreeMap::new(),
             requests: BTreeMap::new(),
+            backlogs: BTreeMap::new(),
             displaced_volumes: BTreeSet::new(),
             is_loading: false,
-            deep_writes: DeepWrites::default(),
+            deep_load: DeepLoad::default(),
             next_request_at: environment.now,
         }
     }
@@ -145,18 +160,34 @@ impl HostProcess {
         self.submit_request(environment, *key, operation, first_block, block_count);
     }
 
-    fn refill_deep_writes(&mut self, environment: &mut Environment) {
-        let DeepWrites { volumes, depth, block_count } = self.deep_writes.clone();
-        for volume in volumes {
-            let Some((&key, info)) = self.volumes.iter().find(|(_, info)| info.uuid == volume) else {
-                continue;
-            };
-            let last_start = info.size_bytes / u64::from(info.block_size) - u64::from(block_count);
-            for _ in self.requests.values().filter(|pending| pending.volume == volume).count()..depth {
-                let first_block = environment.random.random_range(0..=last_start);
-                self.submit_request(environment, key, Operation::Write, first_block, block_count);
+    fn refill_deep_load(&mut self, environment: &mut Environment) {
+        let load = self.deep_load.clone();
+        for (volume, &operation) in
+            load.volumes.iter().flat_map(|volume| repeat(*volume).zip(load.operations))
+        {
+            let backlog = self.backlogs.get(&(volume, operation.is_read())).copied().unwrap_or_default();
+            for _ in backlog.request_count..load.depth {
+                let Some((&key, info)) = self.volumes.iter().find(|(_, info)| info.uuid == volume) else {
+                    break;
+                };
+                let random = &mut environment.random;
+                let is_large =
+                    load.requests_per_large_request.is_none_or(|count| random.random_ratio(1, count));
+                let block_count = if is_large { load.block_count } else { 1 };
+                let last_start = info.size_bytes / u64::from(info.block_size) - u64::from(block_count);
+                let first_block = random.random_range(0..=last_start);
+                self.submit_request(environment, key, operation, first_block, block_count);
             }
         }
+    }
+
+    /// Returns the start of the longest pause that has not ended.
+    pub fn find_pause_start(&self) -> Option<Timestamp> {
+        self.backlogs
+            .values()
+            .filter(|backlog| backlog.request_count > 0)
+            .map(|backlog| backlog.pause_start)
+            .min()
     }
 
     pub fn submit_request(
@@ -182,6 +213,11 @@ impl HostProcess {
             environment.monitor.checker.complete_write(volume, id, outcome);
         }
         let started_at = environment.now;
+        let backlog = self.backlogs.entry((info.uuid, operation.is_read())).or_default();
+        if backlog.request_count == 0 {
+            backlog.pause_start = started_at;
+        }
+        backlog.request_count += 1;
         self.requests.insert(
             id,
             PendingRequest { request, volume: info.uuid, block_size, started_at, imposed_outcome },
@@ -206,6 +242,10 @@ impl HostProcess {
         tracing::trace!(id, error = ?result.as_ref().err(), "completed");
         let monitor = &mut environment.monitor;
         monitor.max_latency = monitor.max_latency.max(environment.now - started_at);
+        let backlog = self.backlogs.entry((volume, request.operation.is_read())).or_default();
+        monitor.max_pause = monitor.max_pause.max(environment.now - backlog.pause_start);
+        *backlog = Backlog { request_count: backlog.request_count - 1, pause_start: environment.now };
+        monitor.completed_request_count += 1;
         monitor.failed_request_count += u64::from(result.is_err());
         let is_retryable = matches!(result, Ok(_) | Err(Error::Timeout(_)));
         let is_revoked = monitor.revoked_attachments.contains(&(self.index, volume));
@@ -281,7 +321,7 @@ impl Process for HostProcess {
             self.machine.handle_timeout(now);
         }
         while let Some(event) = self.machine.poll_event().or_else(|| {
-            self.refill_deep_writes(environment);
+            self.refill_deep_load(environment);
             self.machine.poll_event()
         }) {
             match event {

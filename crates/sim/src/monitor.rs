@@ -121,6 +121,9 @@ pub struct Monitor {
     /// The identifier of each volume's latest clone or revert, and the snapshot that it reads.
     pub fills: BTreeMap<VolumeId, (u64, Uuid)>,
     pub max_latency: Duration,
+    /// The longest time in which a volume had reads in flight and completed none, or likewise other requests.
+    pub max_pause: Duration,
+    pub completed_request_count: u64,
     pub failed_request_count: u64,
     violation: Option<String>,
     /// Every record as it was first committed, whatever became of the store.

@@ -105,7 +105,7 @@ pub(super) enum Phase {
 const MAX_UNDEFERRED_READ_BYTES: usize = 64 << 10;
 const MAX_READ_PART_BYTES: usize = 256 << 10;
 /// A read whose data has waited for the network for one to two of these periods is returned to its host. With the
-/// 9.5 s before its data, that leaves a third of Linux's 30 s for what is already on its way.
+/// 10 s before its data, that leaves a third of Linux's 30 s for what is already on its way.
 const UNSENT_READ_PERIOD: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {

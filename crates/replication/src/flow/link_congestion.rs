@@ -21,12 +21,22 @@ const RECOVERY_DELAY: Duration = Duration::from_secs(2);
 const MIN_PART_DIVISOR: usize = 32;
 /// Divides that part for the smallest size.
 const MIN_SIZE_DIVISOR: usize = 4;
+/// Divides `ReplicationConfig::min_window_bytes` for the size below which only losses lower it. A delay may have another
+/// cause, such as the peer's CPU, and would then hold the window at its smallest size.
+const MIN_LOSSLESS_SIZE_DIVISOR: usize = 16;
 /// A round trip adds at most this fraction of the size, and of two shortest parts.
 const GROWTH_DIVISOR: usize = 8;
 /// An entry raises the minimum latency by at most this fraction.
 const LATENCY_GROWTH_DIVISOR: u32 = 8;
 /// The limit ends at this multiple of `ReplicationConfig::min_window_bytes`, unless more is in flight.
 const MAX_SIZE_FACTOR: usize = 2;
+
+/// Packets from `sent_at` on were late, or lost.
+#[derive(Clone, Copy)]
+pub(crate) struct CongestionSignal {
+    pub sent_at: Timestamp,
+    pub is_loss: bool,
+}
 
 pub(super) struct CongestionWindow {
     /// `ReplicationConfig::min_window_bytes`.
@@ -61,14 +71,6 @@ impl CongestionWindow {
             .is_none_or(|size_bytes| self.resumes_at.is_none() && flight_bytes < size_bytes / divisor)
     }
 
-    /// Returns the limit for starved volumes. It allows `unit_bytes` a second at any latency, so that the longest
-    /// write finishes before its timeout.
-    pub fn get_starved_bytes(&self) -> usize {
-        self.size_bytes.map_or(usize::MAX, |size_bytes| {
-            size_bytes.max((self.unit_bytes as f64 * self.latency.as_secs_f64()) as usize)
-        })
-    }
-
     /// Returns the length of the parts in which a longer write is sent.
     pub fn get_part_bytes(&self) -> usize {
         self.size_bytes.map_or(usize::MAX, |size_bytes| {
@@ -76,9 +78,9 @@ impl CongestionWindow {
         })
     }
 
-    /// Records that packets from `sent_at` on were late or lost. Those from before the last signal had no chance
-    /// to show its effect.
-    pub fn record_congestion(&mut self, now: Timestamp, sent_at: Timestamp, flight_bytes: usize) {
+    /// Ignores a signal about packets from before the last signal, which had no chance to show its effect.
+    pub fn record_congestion(&mut self, now: Timestamp, signal: CongestionSignal, flight_bytes: usize) {
+        let CongestionSignal { sent_at, is_loss } = signal;
         if self.signaled_at.is_some_and(|time| sent_at < time) {
             return;
         }
@@ -86,7 +88,13 @@ impl CongestionWindow {
         if is_repeated || self.size_bytes.is_some() {
             let min_part_bytes = self.get_min_part_bytes();
             let used_bytes = self.size_bytes.unwrap_or(usize::MAX).min(flight_bytes.max(min_part_bytes));
-            self.size_bytes = Some((used_bytes / 2).max(min_part_bytes / MIN_SIZE_DIVISOR));
+            let min_bytes = match is_loss {
+                true => min_part_bytes / MIN_SIZE_DIVISOR,
+                false => {
+                    (self.unit_bytes / MIN_LOSSLESS_SIZE_DIVISOR).min(self.size_bytes.unwrap_or(usize::MAX))
+                }
+            };
+            self.size_bytes = Some((used_bytes / 2).max(min_bytes));
         }
     }
 
@@ -130,7 +138,11 @@ mod tests {
     fn signal_congestion(count: u32) -> (CongestionWindow, Timestamp) {
         let mut window = CongestionWindow::new(UNIT_BYTES);
         (0..count).for_each(|index| {
-            window.record_congestion(ROUND_TRIP * (index + 1), ROUND_TRIP * index, UNIT_BYTES)
+            window.record_congestion(
+                ROUND_TRIP * (index + 1),
+                CongestionSignal { sent_at: ROUND_TRIP * index, is_loss: true },
+                UNIT_BYTES,
+            )
         });
         (window, ROUND_TRIP * count)
     }
@@ -141,17 +153,30 @@ mod tests {
             [(1, None), (2, Some(UNIT_BYTES / 2)), (3, Some(UNIT_BYTES / 4)), (20, Some(2048))]
         {
             let (mut window, now) = signal_congestion(count);
-            window.record_congestion(now, now - ROUND_TRIP / 2, UNIT_BYTES);
+            window.record_congestion(
+                now,
+                CongestionSignal { sent_at: now - ROUND_TRIP / 2, is_loss: true },
+                UNIT_BYTES,
+            );
             assert_eq!(window.size_bytes, expected_bytes);
         }
     }
 
     #[test]
-    fn size_below_one_part_pauses_the_link_for_all_but_starved_volumes() {
+    fn delay_without_loss_leaves_two_parts_in_flight() {
+        let mut window = CongestionWindow::new(UNIT_BYTES);
+        for index in 0..20 {
+            let signal = CongestionSignal { sent_at: ROUND_TRIP * index, is_loss: false };
+            window.record_congestion(ROUND_TRIP * (index + 1), signal, UNIT_BYTES);
+        }
+        assert_eq!((window.size_bytes, window.get_part_bytes()), (Some(16 << 10), 8 << 10));
+    }
+
+    #[test]
+    fn size_below_one_part_pauses_the_link() {
         let (mut window, now) = signal_congestion(20);
         window.record_delivery(now, ROUND_TRIP, window.get_part_bytes(), window.get_part_bytes());
         assert!(window.resumes_at > Some(now + ROUND_TRIP * 2) && !window.has_room(0, 1));
-        assert_eq!(window.get_starved_bytes(), UNIT_BYTES / 10);
     }
 
     #[test]

@@ -24,6 +24,7 @@ pub(crate) use self::egress::EgressWindow;
 pub use self::egress::NodeEgress;
 use self::grants::MIN_GRANT_BYTES;
 pub(crate) use self::grants::{DEFAULT_GRANT_BYTES, Grants};
+pub(crate) use self::link_congestion::CongestionSignal;
 pub(crate) use self::rate_limit::RateLimiter;
 pub(crate) use self::usage::{Intensity, Usage};
 pub(crate) use self::window::{Charge, Class, Turn, Window};
@@ -263,11 +264,10 @@ impl Credits {
         times.chain(self.egress.get_next_deadline()).min()
     }
 
-    /// Records that packets of link `key` from `sent_at` on were late or lost.
-    pub fn record_congestion(&mut self, now: Timestamp, key: LinkKey, sent_at: Timestamp) {
+    pub fn record_congestion(&mut self, now: Timestamp, key: LinkKey, signal: CongestionSignal) {
         for disk in self.links.get(&key).into_iter().flat_map(|link| &link.disks) {
             let window = self.windows.get_mut(&Resource::Link(key, *disk));
-            window.expect("each listed disk has a window").record_congestion(now, sent_at);
+            window.expect("each listed disk has a window").record_congestion(now, signal);
         }
     }
 

@@ -11,7 +11,7 @@ use voldrain_types::{BLOCK_SIZE, Timestamp};
 
 use super::CONTENTION_DURATION;
 use super::grants::DEFAULT_GRANT_BYTES;
-use super::link_congestion::CongestionWindow;
+use super::link_congestion::{CongestionSignal, CongestionWindow};
 
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 /// The first size, as a multiple of the smallest.
@@ -42,8 +42,8 @@ pub(crate) enum Class {
     /// An entry for a member that the target does not wait for, if it is light or the member has stalled. It
     /// needs no credit.
     Unawaited,
-    /// The only write of a volume that has waited long for credit. It has room of its own, because on a slow disk
-    /// the backlogs of busy volumes hold the rest for seconds.
+    /// The only write of a volume that has waited long for credit. It has room of its own, which congestion does not
+    /// lower, because on a slow disk or link the backlogs of busy volumes hold the rest for seconds.
     Starved,
 }
 
@@ -144,8 +144,8 @@ impl Window {
     }
 
     /// Returns the length of the parts in which a longer write is sent. Two fit in the window, so that one is
-    /// transferred while the other is logged. Each part waits for a turn of the disk, so only the grant limits
-    /// those of a starved volume.
+    /// transferred while the other is logged. Each part waits for a turn of the disk and a round trip, so a starved
+    /// volume's are limited only by the grant, and under congestion by the smallest window.
     pub fn get_part_bytes(&self, class: Class) -> usize {
         let small_grant = self.granted_bytes.filter(|granted_bytes| *granted_bytes < DEFAULT_GRANT_BYTES);
         let limit_bytes = match class {
@@ -158,14 +158,14 @@ impl Window {
         let egress_bytes =
             self.granted_bytes.map_or(usize::MAX, |_| self.egress_limit_bytes) / EGRESS_PART_DIVISOR;
         let min_egress_bytes = self.min_bytes / (2 * SUSTAINED_DIVISOR);
+        let min_congested_bytes = if class == Class::Starved { self.min_bytes } else { 0 };
+        let congested_bytes = egress_bytes.max(min_egress_bytes).min(self.congestion.get_part_bytes());
         ((limit_bytes / unit_bytes).max(1) * (unit_bytes / 2))
-            .min(egress_bytes.max(min_egress_bytes).next_multiple_of(BLOCK_SIZE))
-            .min(self.congestion.get_part_bytes())
+            .min(congested_bytes.max(min_congested_bytes).next_multiple_of(BLOCK_SIZE))
     }
 
-    /// Records that the link's packets from `sent_at` on were late or lost.
-    pub(super) fn record_congestion(&mut self, now: Timestamp, sent_at: Timestamp) {
-        self.congestion.record_congestion(now, sent_at, self.in_flight_bytes.iter().sum());
+    pub(super) fn record_congestion(&mut self, now: Timestamp, signal: CongestionSignal) {
+        self.congestion.record_congestion(now, signal, self.in_flight_bytes.iter().sum());
     }
 
     /// Returns the class in which there is room for a request of `class`, if there is one.
@@ -183,9 +183,9 @@ impl Window {
         if turn == Turn::Unscheduled {
             return None;
         }
-        let max_starved_bytes = ((granted_bytes / 4).min(self.min_bytes * INITIAL_FACTOR) / divisor)
-            .min(self.congestion.get_starved_bytes());
-        if class == Class::Starved && (self.granted_bytes.is_none() || starved_bytes < max_starved_bytes) {
+        let max_starved_bytes =
+            self.granted_bytes.map_or(usize::MAX, |grant| grant.min(self.min_bytes * INITIAL_FACTOR));
+        if class == Class::Starved && starved_bytes < max_starved_bytes {
             return Some(Class::Starved);
         }
         if heavy_bytes + starved_bytes >= (granted_bytes - granted_bytes / 4) / divisor

@@ -8,6 +8,7 @@ use voldrain_types::health::LinkSample;
 
 use super::Replicator;
 use crate::LinkKey;
+use crate::flow::CongestionSignal;
 
 /// A barrier is late if it takes this much longer than the shortest to its peer. It exceeds the delay that the peer's
 /// egress window allows.
@@ -26,7 +27,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         let (now, max_excess) = (self.context.now, self.get_max_excess_delay());
         self.context.credits.egress.confirm_delivery(sent_at);
         if self.context.links.round_trips.record_round_trip(now, key.node, duration, max_excess) {
-            self.context.credits.record_congestion(now, key, sent_at);
+            self.context.credits.record_congestion(now, key, CongestionSignal { sent_at, is_loss: false });
         }
     }
 
@@ -37,7 +38,8 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         for sample in samples.iter().filter(|sample| sample.lost_segment_count > 0) {
             // A loss is known about two round trips after its segment was sent.
             let sent_at = now.saturating_sub(2 * credits.egress.get_latest_delay());
-            links.iter_live_links(sample.peer).for_each(|key| credits.record_congestion(now, key, sent_at));
+            let signal = CongestionSignal { sent_at, is_loss: true };
+            links.iter_live_links(sample.peer).for_each(|key| credits.record_congestion(now, key, signal));
             credits.egress.record_loss(now, sample.peer);
         }
         for (key, silent_since) in links.iter_wait_starts() {
@@ -51,7 +53,8 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             }
             // A barrier behind a backlog is late before its reply. A link without any reply may have a stalled peer.
             if links.get_oldest_barrier_time(key).is_some_and(|sent_at| is_late(sent_at, silent_since)) {
-                credits.record_congestion(now, key, now.saturating_sub(2 * max_excess));
+                let sent_at = now.saturating_sub(2 * max_excess);
+                credits.record_congestion(now, key, CongestionSignal { sent_at, is_loss: false });
             }
         }
         credits.egress.adjust_target(now, || links.round_trips.count_active_peers(now));

@@ -2,21 +2,29 @@
 //!
 //! A request waits in turn for the volume's rate limits and for credit. Only a volume that makes no progress
 //! gives up its path. In any other, a request is answered before its host's timeout, if need be with `Busy`.
+//!
+//! Each wait has a bound. A volume that is not served moves to the front of the order, keeps that position when its
+//! requests are returned, and after `STARVATION_TIME` sends a write whatever the congestion windows of its links allow.
 
 use std::time::Duration;
 
 use voldrain_types::{HostError, HostId, HostRequest, PathState, Timestamp};
 
+use super::lag::sum_bytes;
 use super::member::MemberState;
 use super::{Admission, Stage, Target, TargetEnv};
+use crate::context::Context;
 use crate::flow::{Class, Credits, Direction, Intensity, Resource, Turn, TurnOutcome, Usage};
 use crate::replicator::MAX_OVERTAKE_DURATION;
 
 /// An entry that takes longer limits the depth of the volume's log.
 const MAX_LOG_LATENCY: Duration = Duration::from_secs(2);
+/// A volume that has waited this long for credit, with no write in flight, sends one in `Class::Starved`.
+const STARVATION_TIME: Duration = Duration::from_millis(500);
 const FIRST_BURST_DEPTH: usize = 4;
-/// The latency of an overloaded disk varies by this factor from one write to the next, unless it commits them in batches.
-const COMMIT_TIME_FACTOR: u32 = 8;
+/// A deeper queue is overtaken for a proportionally shorter time. Its requests may hold all of the application's queue,
+/// and those of the other direction then wait for a run of them.
+const SHALLOW_QUEUE_DEPTH: usize = 8;
 
 /// The flow control of a volume's reads, or of its writes.
 #[derive(Default)]
@@ -25,6 +33,9 @@ pub(super) struct Flow {
     pub intensity: Intensity,
     /// Set while the scheduler lists the volume.
     pub waiting_since: Option<Timestamp>,
+    /// The start of an earlier wait that ended before the volume was served, as when its requests were returned to their
+    /// host. Their retries continue it.
+    unserved_since: Option<Timestamp>,
     /// The window that last refused it.
     pub blocking_resource: Option<Resource>,
     /// When a request last finished, or got the credit that it had waited for.
@@ -33,7 +44,8 @@ pub(super) struct Flow {
 
 impl Flow {
     fn get_wait_start(&self, now: Timestamp) -> Timestamp {
-        self.waiting_since.unwrap_or(now).max(self.usage.served_at)
+        let unserved_since = self.unserved_since.filter(|start| *start >= self.usage.served_at);
+        unserved_since.or(self.waiting_since).unwrap_or(now).max(self.usage.served_at)
     }
 
     /// Returns whether the egress window takes the next request.
@@ -85,21 +97,28 @@ impl Target {
         let flow = &self.flows[direction as usize];
         let wait_start = flow.get_wait_start(now);
         let usage_bytes = flow.usage.get_bytes(now) + self.queues.get_next_length(direction);
-        (now.min(wait_start + max_overtake_duration), usage_bytes)
+        let depth = self.queues.count_requests(direction).max(SHALLOW_QUEUE_DEPTH);
+        let overtake_duration = max_overtake_duration * SHALLOW_QUEUE_DEPTH as u32 / depth as u32;
+        (now.min(wait_start + overtake_duration.max(MAX_OVERTAKE_DURATION)), usage_bytes)
     }
 
-    /// Whether the volume has no whole write in flight, and has waited long for windows that all make progress.
-    pub(super) fn is_starved(&self, env: &TargetEnv) -> bool {
-        let wait_start = self.flows[Direction::Write as usize].get_wait_start(env.context.now);
-        let mut awaited_members = self.members.iter_blocking();
-        !self.queues.writes.has_logged_write()
-            && env.context.now >= wait_start + 2 * MAX_OVERTAKE_DURATION
-            && awaited_members.all(|member| {
-                env.context
-                    .credits
-                    .get_stall_start(member.get_resource())
-                    .is_none_or(|start| start > wait_start)
-            })
+    /// Whether the volume has no whole write in flight, and has waited long for credit.
+    pub(super) fn is_starved(&self, now: Timestamp) -> bool {
+        let wait_start = self.flows[Direction::Write as usize].get_wait_start(now);
+        !self.queues.writes.has_logged_write() && now >= wait_start + STARVATION_TIME
+    }
+
+    /// The counterpart of `is_starved` for entries that are in the log and that a member has yet to be sent. Returns how
+    /// much that member may have in flight in `Class::Starved`, which is what the first write needs.
+    pub(super) fn count_starved_bytes(&self, context: &Context) -> usize {
+        let writes = &self.queues.writes;
+        if writes.get_pause_start().is_none_or(|start| context.now < start + STARVATION_TIME) {
+            return 0;
+        }
+        let last_sequence = writes.get_first_logged_sequence();
+        let entries = (self.log.iter_unacknowledged())
+            .take_while(|entry| last_sequence.is_none_or(|sequence| entry.position.sequence <= sequence));
+        sum_bytes(entries).clamp(1, context.config.min_window_bytes)
     }
 
     /// Starts the requests that need not wait for other volumes, and lists the volume if any remain.
@@ -137,7 +156,12 @@ impl Target {
         let outcome = self.send_requests(env, direction, turn);
         let flow = &mut self.flows[direction as usize];
         match (outcome, turn) {
-            (TurnOutcome::Finished, _) => (flow.waiting_since, flow.progress_at) = (None, env.context.now),
+            (TurnOutcome::Finished, _) => {
+                let (now, start) = (env.context.now, flow.get_wait_start(env.context.now));
+                flow.unserved_since =
+                    (now >= start + env.context.config.request_timeout / 2).then_some(start);
+                (flow.waiting_since, flow.progress_at) = (None, now);
+            }
             (TurnOutcome::Blocked, Turn::First) => {
                 env.context.credits.busy_usage[direction as usize] = flow.usage
             }
@@ -201,15 +225,6 @@ impl Target {
         {
             self.max_log_depth = self.max_log_depth.min(FIRST_BURST_DEPTH);
         }
-    }
-
-    /// Returns the time that a write needs before its request timeout, to be worth logging.
-    pub(super) fn estimate_commit_time(&self, env: &TargetEnv) -> Duration {
-        let awaited_members = self.members.iter_blocking();
-        let commit_times = awaited_members
-            .map(|member| member.latency.peak * if member.is_batching() { 1 } else { COMMIT_TIME_FACTOR });
-        let commit_time = commit_times.max().unwrap_or_default();
-        commit_time.min(2 * MAX_LOG_LATENCY).min(env.context.config.request_timeout / 2)
     }
 
     /// Applies the hold limit and the request timeout. Returns whether any request remains.

@@ -355,7 +355,8 @@ impl Target {
             .for_each(|direction| self.track_delay(context, direction));
         let member_deadline =
             self.find_late_member(context).map(|(_, due_at)| due_at.max(self.demotion.request_after));
-        let growth_time = self.find_lag_growth_time(context).filter(|_| self.log.count_unacknowledged() > 0);
+        let has_writes = self.log.count_unacknowledged() > 0 || self.queues.writes.count_queued_writes() > 0;
+        let growth_time = self.find_lag_growth_time(context).filter(|_| has_writes);
         // What is due has been acted on, and the tick covers what could not be.
         member_deadline
             .into_iter()

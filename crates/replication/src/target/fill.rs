@@ -353,7 +353,8 @@ impl Target {
             );
             filler.write_bytes += byte_count;
             filler.writes.push_back((blocks, byte_count));
-            let times = RequestTimes { received_at: now, queued_at: now };
+            let times =
+                RequestTimes { received_at: now, queued_at: now, timeout_extension: Default::default() };
             self.queues.writes.push_write(FILL_HOST, filler.write_tag, bytes, data, times);
         }
     }

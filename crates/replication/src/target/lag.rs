@@ -14,7 +14,6 @@ use super::member::{MemberState, SessionState};
 use super::{Target, TargetEnv};
 use crate::context::Context;
 use crate::flow::{Class, Direction, Turn, TurnOutcome};
-use crate::replicator::MAX_OVERTAKE_DURATION;
 
 /// The limit on the lag falls by one byte for this many that the member stores.
 const DECAY_DIVISOR: usize = 4;
@@ -25,7 +24,7 @@ const STALL_LATENCY_FACTOR: u32 = 2;
 
 /// Returns what flow control charges for `entries`. A write is split by the window of the moment, so counts of entries
 /// from different times cannot be compared.
-fn sum_bytes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> usize {
+pub(super) fn sum_bytes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> usize {
     entries.into_iter().map(|entry| entry.operation.get_data_length().max(BLOCK_SIZE)).sum()
 }
 
@@ -79,6 +78,10 @@ impl Target {
         if self.demotion.has_grant_expired(member.progress_at) {
             return None;
         }
+        // On a saturated node one large entry of another volume looks like a stall, and a lag would only be repaid later.
+        if member.link.is_some() && context.credits.egress.is_saturated(context.now) {
+            return None;
+        }
         member.find_stall_time(context, context.masking.get_delay(&context.config))
     }
 
@@ -88,7 +91,7 @@ impl Target {
         let Some(member) = self.members.get_demoted() else { return durable };
         let (committed, acknowledged) = (self.log.committed.sequence, self.log.acknowledged);
         let stored = member.get_stored_sequence().unwrap_or(committed).min(durable).max(committed);
-        let may_grow = self.find_lag_growth_time(context).is_some_and(|time| time <= context.now);
+        let may_grow = self.may_lag_grow(context);
         let has_expired = self.demotion.has_grant_expired(member.progress_at);
         let mut entries = self.log.entries.iter().take_while(|entry| entry.position.sequence <= durable);
         let stored_bytes = sum_bytes(entries.by_ref().take((stored.0 - committed.0) as usize));
@@ -114,6 +117,29 @@ impl Target {
         sequence.min(durable)
     }
 
+    /// Whether writes are logged without the demoted member's credit. That gains nothing unless it lags or may begin to.
+    pub(super) fn should_defer_entries(&self, context: &Context) -> bool {
+        self.members.get_demoted().is_some_and(|member| {
+            member.has_unsent_entries(&self.log)
+                || self.log.acknowledged > self.log.committed.sequence
+                || self.may_lag_grow(context)
+        })
+    }
+
+    fn may_lag_grow(&self, context: &Context) -> bool {
+        self.find_lag_growth_time(context).is_some_and(|time| time <= context.now)
+    }
+
+    /// Whether further writes would only wait in the log: the lag may not grow, and the entries that the demoted member has
+    /// in flight release no more than the writes that are logged.
+    pub(super) fn is_paced_by_demoted_member(&self, context: &Context) -> bool {
+        self.members.get_demoted().is_some_and(|member| {
+            self.queues.writes.has_logged_write()
+                && !self.may_lag_grow(context)
+                && sum_bytes(self.log.iter_unacknowledged()) >= member.sum_bytes_in_flight(0)
+        })
+    }
+
     /// Sends the demoted member the entries that it has credit for, until the volume's usage is `quantum_end`.
     pub(super) fn send_deferred_entries(
         &mut self,
@@ -122,6 +148,7 @@ impl Target {
         turn: Turn,
         quantum_end: u64,
     ) -> TurnOutcome {
+        let starved_bytes = self.count_starved_bytes(env.context) * DECAY_DIVISOR / (DECAY_DIVISOR - 1);
         let (now, flow) = (env.context.now, &mut self.flows[Direction::Write as usize]);
         let Some(member) = self.members.iter_mut().find(|member| member.is_demoted) else {
             return TurnOutcome::Finished;
@@ -138,16 +165,14 @@ impl Target {
         let required_bytes = excess_bytes.min(write_bytes) * DECAY_DIVISOR / (DECAY_DIVISOR - 1);
         let max_flight_bytes = required_bytes.max(write_bytes).max(1);
         let extra_count = member.catch_up_pace.extra_count + if is_prompt { CATCH_UP_ENTRY_COUNT } else { 0 };
-        // `Target::is_starved` does not apply, because the waiting writes are in the log.
-        let oldest_arrival = self.queues.writes.get_oldest_arrival();
-        let is_starved =
-            oldest_arrival.is_some_and(|time| now >= time.max(flow.progress_at) + 2 * MAX_OVERTAKE_DURATION);
-        let class = if is_starved { Class::Starved } else { class };
         while member.has_unsent_entries(&self.log)
             && !member.is_waiting_for_space
             && (member.sum_bytes_in_flight(extra_count) < max_flight_bytes || member.is_behind())
         {
-            if flow.usage.get_bytes(now) >= quantum_end {
+            // The parts of a starved write share one turn.
+            let is_starved = starved_bytes > 0 && member.sum_bytes_in_flight(0) < starved_bytes;
+            let class = if is_starved { Class::Starved } else { class };
+            if !is_starved && flow.usage.get_bytes(now) >= quantum_end {
                 return TurnOutcome::Yielded;
             }
             if member.link.is_some() && !flow.pass_egress(&mut env.context.credits) {

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use voldrain_storage::{Operation, WeakBlock};
@@ -23,6 +24,8 @@ use crate::flow::{Direction, Turn, TurnOutcome};
 
 /// A disk that still cannot return a block after this many repairs for one read has failed.
 const MAX_REPAIRS_PER_BLOCK: u8 = 4;
+/// See `RequestTimes::timeout_extension`. It is short, because the data may then wait 10 s for its host.
+const STARTED_READ_EXTENSION: Duration = Duration::from_millis(500);
 
 pub(super) enum ReadState {
     /// Waiting for the target to serve, or for credit.
@@ -421,6 +424,9 @@ impl Target {
             let charge = context.credits.charge(now, resource, class, length_bytes);
             flow.usage.add_request(now, length_bytes);
             read.state = ReadState::Reading;
+            if read.purpose != ReadPurpose::Merge {
+                read.times.timeout_extension = STARTED_READ_EXTENSION;
+            }
             read.capture_overlay(&self.log);
             context.reads.insert(read.store_tag, (self.record.id, resource, charge));
             context.store.start_read(read.store_tag, env.replica.id, blocks);

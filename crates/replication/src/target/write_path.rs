@@ -5,11 +5,12 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use voldrain_storage::Operation;
 use voldrain_types::quorum::find_common_position;
-use voldrain_types::{CommitLogDetector, HostError, HostId, SequenceNumber, Timestamp};
+use voldrain_types::{BLOCK_SIZE, CommitLogDetector, HostError, HostId, SequenceNumber, Timestamp};
 
 use super::host_io::{BLOCK_BYTES, RequestTimes, get_covering_blocks};
 use super::member::MemberState;
@@ -21,6 +22,8 @@ use crate::flow::{Class, Direction, Turn, TurnOutcome};
 /// Members keep entries in memory until they hear of the commit, so a commit this large does not wait for
 /// `ReplicationConfig::commit_delay`.
 const MIN_ANNOUNCED_COMMIT_BYTES: usize = 256 << 10;
+/// See `RequestTimes::timeout_extension`.
+const STARTED_WRITE_EXTENSION: Duration = Duration::from_secs(5);
 
 /// A write, or one part of a split write or of one that covers partial blocks.
 struct QueuedWrite {
@@ -44,6 +47,8 @@ pub(super) struct WritePath {
     unfinished_write_bytes: usize,
     /// The host tag and the times of each write in the log.
     logged_writes: VecDeque<(SequenceNumber, u64, RequestTimes)>,
+    /// When a write was last acknowledged.
+    completed_at: Timestamp,
     commit_logs: CommitLogDetector,
     /// The last part that was logged is a commit. The next commit then does not overtake the first queued write.
     is_last_commit: bool,
@@ -104,8 +109,23 @@ impl WritePath {
         !self.logged_writes.is_empty()
     }
 
+    /// Returns since when a write has waited and none has completed.
+    pub fn get_pause_start(&self) -> Option<Timestamp> {
+        Some(self.get_oldest_arrival()?.max(self.completed_at))
+    }
+
+    /// Returns the last entry of the first write that is whole in the log.
+    pub fn get_first_logged_sequence(&self) -> Option<SequenceNumber> {
+        Some(self.logged_writes.front()?.0)
+    }
+
     /// Removes the first queued write, or its first `max_bytes` if it has more data.
     fn take_write_part(&mut self, max_bytes: usize) -> Option<QueuedWrite> {
+        // All parts of a write time out together.
+        let part_count = self.queued_writes.iter().position(|write| write.is_last_part)? + 1;
+        self.queued_writes
+            .range_mut(..part_count)
+            .for_each(|write| write.times.timeout_extension = STARTED_WRITE_EXTENSION);
         let write = self.queued_writes.front_mut()?;
         let Some(data) = write.data.as_mut().filter(|data| data.len() > max_bytes) else {
             return self.queued_writes.pop_front();
@@ -174,33 +194,13 @@ impl WritePath {
 }
 
 impl Target {
-    /// Returns the first queued writes if they would time out in the log. In a backlog that outlasts the request
-    /// timeout, the oldest write always would, and the volume would finish none.
-    fn return_expiring_writes(&mut self, env: &mut TargetEnv) {
-        let (now, timeout) = (env.context.now, env.context.config.request_timeout);
-        let is_older = |write: &QueuedWrite, age| write.times.received_at + age < now;
-        let has_old_write =
-            self.queues.writes.queued_writes.front().is_some_and(|write| is_older(write, timeout / 2));
-        if !has_old_write || self.queues.writes.is_merging || self.queues.writes.unfinished_write_bytes > 0 {
-            return;
-        }
-        let mut max_age = timeout - self.estimate_commit_time(env);
-        let writes = &mut self.queues.writes.queued_writes;
-        // Without a younger write to take instead, only those that are almost certain to time out are returned.
-        if writes.back().is_some_and(|write| is_older(write, max_age)) {
-            max_age = (max_age + timeout) / 2;
-        }
-        while let Some(write) = writes.pop_front_if(|write| is_older(write, max_age)) {
-            if write.is_last_part {
-                env.context.respond_to_host(write.host_tag, Err(HostError::Busy));
-            }
-        }
-    }
-
-    /// Sends members the entries that they lack, and then moves queued writes into the log. A demoted member comes last.
+    /// Sends members the entries that they lack, and then moves queued writes into the log.
     pub(super) fn log_queued_writes(&mut self, env: &mut TargetEnv, turn: Turn) -> TurnOutcome {
         self.limit_first_burst(env);
         let now = env.context.now;
+        let is_resending =
+            self.members.iter().any(|member| !member.is_demoted && member.has_unsent_entries(&self.log));
+        let starved_bytes = if is_resending { self.count_starved_bytes(env.context) } else { 0 };
         let flow = &mut self.flows[Direction::Write as usize];
         let (length_bytes, depth) = (
             self.queues.get_next_length(Direction::Write),
@@ -208,12 +208,14 @@ impl Target {
         );
         let class = flow.intensity.classify_request(&env.context.config, now, length_bytes as usize, depth);
         let quantum_end = flow.usage.get_bytes(now) + env.context.credits.get_quantum_bytes();
-        // An epoch serves nothing until its members have the whole log.
-        let resend_class = if self.activation.duration.is_none() { Class::Starved } else { class };
         let mut is_resend_blocked = false;
         for member in self.members.iter_mut().filter(|member| !member.is_demoted) {
             while member.has_unsent_entries(&self.log) {
-                let Some(class) = member.find_room(env.context, resend_class, turn) else {
+                // An epoch serves nothing until its members have the whole log.
+                let is_starved =
+                    self.activation.duration.is_none() || member.sum_bytes_in_flight(0) < starved_bytes;
+                let class = if is_starved { Class::Starved } else { class };
+                let Some(class) = member.find_room(env.context, class, turn) else {
                     flow.record_refusal(turn, member.get_resource());
                     is_resend_blocked = true;
                     break;
@@ -225,30 +227,39 @@ impl Target {
         if is_resend_blocked {
             return TurnOutcome::Blocked;
         }
-        self.return_expiring_writes(env);
-        let outcome = self.append_queued_writes(env, class, turn, quantum_end);
-        if outcome == TurnOutcome::Yielded || self.members.get_demoted().is_none() {
+        if !self.should_defer_entries(env.context) {
+            return self.append_queued_writes(env, class, turn, quantum_end, false);
+        }
+        // Logged writes wait for a demoted member that has not stalled, so its entries go before further writes.
+        let outcome = self.send_deferred_entries(env, class, turn, quantum_end);
+        if outcome != TurnOutcome::Finished && self.is_paced_by_demoted_member(env.context) {
             return outcome;
         }
+        let outcome = self.append_queued_writes(env, class, turn, quantum_end, true);
         // The volume may be listed already for its deferred entries, and no credit of the stalled member will return.
         if outcome == TurnOutcome::Blocked && turn == Turn::Unscheduled {
             env.context.credits.request_schedule(Direction::Write);
         }
         match self.send_deferred_entries(env, class, turn, quantum_end) {
             TurnOutcome::Finished => outcome,
+            _ if outcome == TurnOutcome::Yielded => outcome,
             deferred_outcome => deferred_outcome,
         }
     }
 
-    /// Logs queued writes while the members have credit, until the volume's usage is `quantum_end`.
+    /// Logs queued writes while the members have credit, until the volume's usage is `quantum_end`. If
+    /// `is_deferring`, the demoted member needs no credit and is sent nothing.
     fn append_queued_writes(
         &mut self,
         env: &mut TargetEnv,
         class: Class,
         turn: Turn,
         quantum_end: u64,
+        is_deferring: bool,
     ) -> TurnOutcome {
         let now = env.context.now;
+        // What counts as usage only when the demoted member gets it.
+        let mut deferred_bytes = 0;
         while !self.queues.writes.is_merging
             && !self.log.is_full(&env.context.config)
             && (self.log.count_unacknowledged() < self.max_log_depth
@@ -256,7 +267,9 @@ impl Target {
             && !self.members.iter().any(|member| member.is_awaited() && member.is_waiting_for_space)
             && let Some(write) = self.queues.writes.queued_writes.front()
         {
-            if self.flows[Direction::Write as usize].usage.get_bytes(now) >= quantum_end {
+            if self.flows[Direction::Write as usize].usage.get_bytes(now) >= quantum_end && !is_deferring
+                || deferred_bytes >= env.context.credits.get_quantum_bytes()
+            {
                 return TurnOutcome::Yielded;
             }
             let blocks = get_covering_blocks(&write.bytes);
@@ -279,7 +292,7 @@ impl Target {
             }
             let (is_busy, is_commit) = (class == Class::Heavy, write.is_commit);
             let class = if is_commit { Class::Light } else { class };
-            let class = if self.is_starved(env) { Class::Starved } else { class };
+            let class = if self.is_starved(now) { Class::Starved } else { class };
             if self.members.iter().any(|member| member.link.is_some())
                 && !self.flows[Direction::Write as usize].pass_egress(&mut env.context.credits)
             {
@@ -291,7 +304,7 @@ impl Target {
                     continue;
                 }
                 let window = env.context.credits.get_window(member.get_resource());
-                if !member.is_demoted && window.find_room(class, turn).is_none() {
+                if !(is_deferring && member.is_demoted) && window.find_room(class, turn).is_none() {
                     self.flows[Direction::Write as usize].record_refusal(turn, member.get_resource());
                     if turn != Turn::Unscheduled {
                         window.mark_saturated(now);
@@ -313,8 +326,10 @@ impl Target {
             if write.is_last_part {
                 let length_bytes = std::mem::take(&mut self.queues.writes.unfinished_write_bytes);
                 // Otherwise it counts when the demoted member gets it, or the volume would lose its share of that member.
-                if self.members.get_demoted().is_none() {
+                if !is_deferring {
                     flow.usage.add_request(now, length_bytes);
+                } else {
+                    deferred_bytes += length_bytes.max(BLOCK_SIZE) as u64;
                 }
             }
             let end_block = blocks.end;
@@ -323,6 +338,9 @@ impl Target {
                 None => self.build_discard(env, blocks),
             };
             let sequence = self.append(env, operation, class);
+            for member in self.members.iter_mut().filter(|member| member.is_demoted && !is_deferring) {
+                member.send_entries_through(env, &self.log, sequence, class);
+            }
             self.queues.writes.is_last_commit = is_commit;
             if write.is_last_part {
                 self.queues.writes.logged_writes.push_back((sequence, write.host_tag, write.times));
@@ -466,6 +484,7 @@ impl Target {
         while let Some((sequence, tag, _)) =
             self.queues.writes.logged_writes.pop_front_if(|(sequence, ..)| *sequence <= acknowledged)
         {
+            self.queues.writes.completed_at = env.context.now;
             env.context.statistics.early_write_count += u64::from(sequence > committed);
             env.context.statistics.single_copy_write_count +=
                 u64::from(copy_count < 2 && self.record.replica_count > 1);
@@ -483,7 +502,11 @@ mod tests {
     fn queue_commit(queued_blocks: &[Range<f64>], is_last_commit: bool) -> Vec<u64> {
         let mut path = WritePath { is_last_commit, ..WritePath::default() };
         path.commit_logs.record_write(100, SequenceNumber(1), true);
-        let times = RequestTimes { received_at: Timestamp::ZERO, queued_at: Timestamp::ZERO };
+        let times = RequestTimes {
+            received_at: Timestamp::ZERO,
+            queued_at: Timestamp::ZERO,
+            timeout_extension: Default::default(),
+        };
         for (blocks, tag) in queued_blocks.iter().zip(1..).chain([(&(100.0..101.0), 0)]) {
             let [start, end] = [blocks.start, blocks.end].map(|block| (block * BLOCK_BYTES as f64) as u64);
             path.push_write(HostId(1), tag, start..end, Some(vec![0; (end - start) as usize].into()), times);

@@ -70,9 +70,7 @@ fn rate_limited_write_takes_under_10_s_on_disks_with_a_high_fixed_latency() {
     check_rate_limited_writer([1, 1, 1100]);
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a write took")]
 fn rate_limited_write_takes_under_10_s_on_disks_with_unequal_high_latencies() {
     check_rate_limited_writer([1100, 1130, 1170]);
 }

@@ -63,6 +63,8 @@ impl InterfaceBandwidth {
 /// The outbound or the inbound queue of a machine. All its connections share it in the order of their packets.
 pub(crate) struct InterfaceQueue {
     pub bytes_per_second: u64,
+    /// What each packet takes in addition to its bytes.
+    pub packet_time: Duration,
     /// When everything that is queued has been sent.
     pub idle_at: Timestamp,
     pub max_delay: Duration,
@@ -87,6 +89,7 @@ impl InterfaceQueue {
     pub fn new(bytes_per_second: u64, capacity: Duration) -> Self {
         Self {
             bytes_per_second,
+            packet_time: Duration::ZERO,
             idle_at: Timestamp::ZERO,
             max_delay: Duration::ZERO,
             capacity,
@@ -102,7 +105,8 @@ impl InterfaceQueue {
             self.dropped_bytes += size_bytes;
             return None;
         }
-        self.idle_at = self.idle_at.max(now) + get_transfer_time(size_bytes, self.bytes_per_second);
+        self.idle_at =
+            self.idle_at.max(now) + self.packet_time + get_transfer_time(size_bytes, self.bytes_per_second);
         self.max_delay = self.max_delay.max(self.idle_at - now);
         Some(self.idle_at)
     }

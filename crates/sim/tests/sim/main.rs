@@ -21,6 +21,7 @@ mod random;
 mod restores;
 mod safeguards;
 mod salvage;
+mod saturated_node;
 mod scenarios;
 mod script;
 mod shedding;

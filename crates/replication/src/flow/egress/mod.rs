@@ -10,6 +10,7 @@
 mod sizing;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -31,12 +32,12 @@ const MAX_SAMPLE_DELAY: Duration = Duration::from_secs(4);
 /// While volumes wait, this many probes are sent in one delay, at intervals within `PROBE_INTERVALS`.
 const PROBES_PER_DELAY: u32 = 6;
 const PROBE_INTERVALS: [Duration; 2] = [Duration::from_micros(250), Duration::from_millis(25)];
+/// See `EgressWindow::is_saturated`.
+const SATURATION_DURATION: Duration = Duration::from_secs(1);
+const SATURATION_GAP: Duration = Duration::from_millis(500);
 const GROWTH_INTERVAL: Duration = Duration::from_millis(100);
 /// Divides `ReplicationConfig::min_window_bytes` for the smallest size of this window.
 const MIN_SIZE_DIVISOR: usize = 4;
-/// Each this many waiting volumes may have the smallest size in flight. A delay that the window does not cause, as under
-/// CPU steal, can hold it at that size, and one turn of hundreds of volumes would then take over 5 s.
-const WAITERS_PER_MIN_SIZE: usize = 64;
 /// A volume's turn ends after this fraction of the size, so that a round of all busy volumes is short.
 const TURN_DIVISOR: usize = 32;
 /// All links may have this many times the size in flight, because entries also wait for the peers' queues and disks.
@@ -112,12 +113,16 @@ pub(crate) struct EgressWindow {
     latest_pause: (Timestamp, Duration),
     /// When the link to each peer last lost a segment, within `LOSS_PERIOD`.
     lossy_peers: FxHashMap<NodeId, Timestamp>,
+    /// The latest period with waiters, apart from gaps up to `SATURATION_GAP`.
+    refusal_period: Range<Timestamp>,
     next_probe_at: Timestamp,
     next_growth_at: Timestamp,
     /// A volume or a copy has been refused, and the scheduler has not reopened the window since.
     pub has_waiters: bool,
     /// The reads and the writes of a volume count separately.
     pub(super) waiting_count: usize,
+    /// What the shard may have in flight for each of them, whatever the size.
+    bytes_per_waiter: usize,
     /// Since the last health sample.
     pub has_refused: bool,
     /// Since the shard started.
@@ -138,10 +143,12 @@ impl EgressWindow {
             latest_delay: Duration::ZERO,
             latest_pause: Default::default(),
             lossy_peers: FxHashMap::default(),
+            refusal_period: Range::default(),
             next_probe_at: Timestamp::ZERO,
             next_growth_at: Timestamp::ZERO,
             has_waiters: false,
             waiting_count: 0,
+            bytes_per_waiter: 0,
             has_refused: false,
             sent_bytes: 0,
         }
@@ -156,7 +163,7 @@ impl EgressWindow {
         let size_bytes = self.get_size_bytes();
         size_bytes == UNLIMITED_BYTES
             || self.get_flight_bytes() < size_bytes / self.node.flights.len()
-            || self.get_flight_bytes() < self.waiting_count * self.min_bytes / WAITERS_PER_MIN_SIZE
+            || self.get_flight_bytes() < self.waiting_count * self.bytes_per_waiter
             || self.node.sum_flights() < size_bytes
     }
 
@@ -166,6 +173,13 @@ impl EgressWindow {
         self.has_waiters |= !is_admitted;
         self.has_refused |= !is_admitted;
         is_admitted
+    }
+
+    /// Whether requests have waited for the window throughout the last `SATURATION_DURATION`, apart from gaps
+    /// up to `SATURATION_GAP`.
+    pub fn is_saturated(&self, now: Timestamp) -> bool {
+        now < self.refusal_period.end + SATURATION_GAP
+            && self.refusal_period.end >= self.refusal_period.start + SATURATION_DURATION
     }
 
     /// Returns the limit on the entries of one of `busy_link_count` links. Linux puts only a few packets of a socket in
@@ -260,6 +274,10 @@ impl EgressWindow {
 
     /// Releases the bytes that are confirmed or have expired, and adjusts the size.
     pub fn advance(&mut self, now: Timestamp) {
+        if self.has_waiters {
+            let is_continued = now < self.refusal_period.end + SATURATION_GAP;
+            self.refusal_period = if is_continued { self.refusal_period.start } else { now }..now;
+        }
         let sent_at = std::mem::take(&mut self.confirmed_through);
         if let Some(last) = self.remove_transmissions(sent_at) {
             let (paused_at, pause) = self.latest_pause;
@@ -286,7 +304,10 @@ impl EgressWindow {
         }
         if self.get_size_bytes() < UNLIMITED_BYTES && now >= self.next_growth_at {
             self.next_growth_at = now + GROWTH_INTERVAL;
-            self.node.update_size(|sizer| sizer.grow_with_time(now));
+            self.node.update_size(|sizer| {
+                sizer.grow_with_time(now);
+                self.bytes_per_waiter = sizer.get_bytes_per_waiter(now, self.latest_delay, self.min_bytes);
+            });
         }
     }
 
@@ -316,8 +337,9 @@ mod tests {
     fn smallest_size_grows_with_the_number_of_waiting_volumes() {
         let mut window = EgressWindow::new(&ReplicationConfig::new(RunId(1), 0, 1));
         window.node.size_bytes.store(window.min_bytes, Relaxed);
+        window.bytes_per_waiter = window.min_bytes / 8;
         window.add_bytes(Timestamp::ZERO, 4 * window.min_bytes);
-        for (waiting_count, has_room) in [(200, false), (300, true)] {
+        for (waiting_count, has_room) in [(30, false), (35, true)] {
             window.waiting_count = waiting_count;
             assert_eq!(window.has_room(), has_room);
         }

@@ -27,6 +27,10 @@ const DOUBLING_TIME: Duration = Duration::from_millis(400);
 /// Until then it may come from data that waited in a socket, where barriers overtook it.
 const MIN_TRIAL_DURATION: Duration = Duration::from_millis(1500);
 const TRIAL_ROUND_TRIP_COUNT: u32 = 4;
+/// Divide the smallest size for the least and the most that each waiting volume may have in flight.
+const WAITER_DIVISORS: [usize; 2] = [64, 8];
+/// A longer delay lowers that amount in proportion.
+const MAX_WAITER_DELAY: Duration = Duration::from_millis(500);
 
 /// What the reply to one barrier shows.
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +89,17 @@ impl WindowSizer {
 
     fn get_queue_target(&self, now: Timestamp) -> Duration {
         TARGET_DELAY.saturating_sub(self.target_deficit.get_delay(now))
+    }
+
+    /// Returns what a shard may have in flight for each waiting volume, whatever the size, after a round trip of `delay`.
+    ///
+    /// A delay that the window does not cause and that varies, as under CPU steal, holds the size at `min_bytes`, and one
+    /// turn of hundreds of volumes would then take many seconds. Losses show that the node's own bytes are too many.
+    pub fn get_bytes_per_waiter(&self, now: Timestamp, delay: Duration, min_bytes: usize) -> usize {
+        let loss_share = self.target_deficit.get_delay(now).div_duration_f64(TARGET_DELAY - MIN_TARGET_DELAY);
+        let share = MAX_WAITER_DELAY.div_duration_f64(delay).min(1.0) * (1.0 - loss_share).powi(2);
+        let [min_bytes, max_bytes] = WAITER_DIVISORS.map(|divisor| min_bytes / divisor);
+        ((max_bytes as f64 * share) as usize).max(min_bytes)
     }
 
     pub fn lower_target(&mut self, now: Timestamp) {
@@ -191,6 +206,16 @@ mod tests {
             let sample = DeliverySample { delay, flight_bytes: 32 << 10, size_bytes, delivery_time: delay };
             sizer.record_sample(Duration::from_millis(time_ms), sample, MIN_BYTES);
             assert_eq!(sizer.get_size_bytes() == UNLIMITED_BYTES, time_ms == 140);
+        }
+    }
+
+    #[test]
+    fn losses_and_long_delays_lower_the_bytes_of_a_waiting_volume() {
+        for (delay_ms, loss_count, expected_bytes) in [(400, 0, 8192), (1000, 0, 4096), (400, 4, 1024)] {
+            let mut sizer = WindowSizer::default();
+            (0..loss_count).for_each(|_| sizer.lower_target(Timestamp::ZERO));
+            let delay = Duration::from_millis(delay_ms);
+            assert_eq!(sizer.get_bytes_per_waiter(Timestamp::ZERO, delay, MIN_BYTES), expected_bytes);
         }
     }
 
