@@ -18,6 +18,7 @@ use voldrain_types::{
     BLOCK_SIZE, LONG_WAIT_THRESHOLD, ReplicaId, SequenceNumber, Snapshot, Timestamp, VolumeId,
 };
 
+use crate::StoreConfig;
 use crate::changes::Change;
 use crate::context::{Context, SpaceDemand};
 use crate::devices::{LoadedPage, Pins, Waiter};
@@ -347,7 +348,7 @@ impl Admission {
     }
 
     pub fn submit_action(&mut self, context: &mut Context, id: ReplicaId, index: LogIndex, action: Action) {
-        let route = choose_route(&action, context.config.min_bypass_bytes);
+        let route = choose_route(&action, &context.config);
         let is_urgent = match &action {
             Action::Apply(Record::Fence(_)) => {
                 self.fenced_replicas.insert(id);
@@ -721,8 +722,10 @@ impl Admission {
     }
 }
 
-/// Data bypasses the log if its adjacent blocks form runs of `min_bypass_bytes` on average.
-fn choose_route(action: &Action, min_bypass_bytes: u64) -> Route {
+/// Data bypasses the log if its adjacent blocks form runs of the configured length on average.
+fn choose_route(action: &Action, config: &StoreConfig) -> Route {
+    let is_copy = matches!(action, Action::Apply(Record::Install { .. }));
+    let min_bypass_bytes = if is_copy { config.min_copy_bypass_bytes } else { config.min_bypass_bytes };
     let data_bytes = action.count_data_blocks() * BLOCK_BYTES;
     if data_bytes < min_bypass_bytes.max(1) {
         return Route::Log;

@@ -24,6 +24,8 @@ pub struct StoreConfig {
     pub checkpoint_interval: Duration,
     /// The run of adjacent blocks from which data is written once, to new blocks, instead of to the log.
     pub min_bypass_bytes: u64,
+    /// The same for copies. No host waits for their second write, and in the log they would delay the hosts' frames.
+    pub min_copy_bypass_bytes: u64,
     /// The most such data in flight.
     pub max_bypass_bytes: u64,
     /// The least free space that the containers keep ahead of need.
@@ -50,6 +52,7 @@ impl Default for StoreConfig {
             commit_write_delay: Duration::from_millis(200),
             checkpoint_interval: Duration::from_secs(10),
             min_bypass_bytes: MIB / 4,
+            min_copy_bypass_bytes: MIB / 16,
             max_bypass_bytes: 8 * MIB,
             min_headroom_bytes: 5 * MIB,
             max_host_read_count: 128,
@@ -71,6 +74,7 @@ impl StoreConfig {
             max_frame_bytes: 32 << 10,
             commit_write_delay: Duration::ZERO,
             min_bypass_bytes: 12 << 10,
+            min_copy_bypass_bytes: 12 << 10,
             max_bypass_bytes: 64 << 10,
             min_headroom_bytes: MIB,
             max_host_read_count: 4,

@@ -30,6 +30,16 @@ fn large_overwrites_are_written_once_and_reuse_their_space() {
 }
 
 #[test]
+fn copies_bypass_the_log_in_shorter_runs_than_writes() {
+    let (_disk, mut store) = create_store_with(1, StoreConfig::default());
+    commit_operation(&mut store, REPLICA, build_write(0, 16, 1));
+    install_extent(&mut store, 16..31, 1, ExtentContent::Data(build_data(1, 15)));
+    install_extent(&mut store, 32..48, 1, ExtentContent::Data(build_data(2, 16)));
+    run_until_idle(&mut store);
+    assert_eq!(store.get_statistics().bypassed_bytes, 16 * BLOCK_SIZE as u64);
+}
+
+#[test]
 fn bypass_is_atomic_under_a_power_loss_after_any_operation() {
     let mut durable_count = 0;
     for seed in 0..200 {
