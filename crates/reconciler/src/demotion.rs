@@ -48,7 +48,7 @@ fn is_needed_in_sync(cluster: &ClusterState, volume: &Volume, node: NodeId) -> b
     let is_leaving = |member: &&Member| member.node != node && is_member_leaving(cluster, volume, member);
     let staying = record.iter_required_members().filter(|member| member.node != node && !is_leaving(member));
     let mut leaving = record.iter_required_members().filter(is_leaving);
-    // A retirement follows the move, whose new target needs its own grant for a member that lags.
+    // A retirement may follow the move, whose new target needs its own grant for a member that lags.
     let is_due =
         |member: &Member| !(volume.is_move_in_progress() && cluster.nodes[&member.node].is_retiring());
     volume.get_move().is_some_and(|planned| planned.destination == node)

@@ -30,7 +30,7 @@ pub(super) struct StandingDelta {
 }
 
 impl StandingDelta {
-    /// `is_settled` says that the volume serves and no move is in progress. Until then it only keeps what it has.
+    /// `is_settled` says that the volume serves and no drain moves its target. Until then it only keeps what it has.
     pub fn decide(cluster: &ClusterState, volume: &Volume, members: &[Member], is_settled: bool) -> Self {
         let (record, observed, now) = (volume.get_record(), &volume.observed, cluster.now);
         let is_leaving = |member: &Member| is_member_leaving(cluster, volume, member);

@@ -118,6 +118,21 @@ fn frozen_host_delays_only_its_own_volumes() {
 }
 
 #[test]
+fn retirement_does_not_wait_for_a_move_between_other_nodes() {
+    let mut model = Model::new(4, 4);
+    model.create_volumes(vec![api::VolumeSpec {
+        hosts: vec![get_host_nqn(0)],
+        ..build_spec("volume", &[0, 1, 2])
+    }]);
+    model.frozen_host = Some(HostId(1));
+    let request = api::MoveRequest { to: get_name(1) };
+    model.execute(voldrain_reconciler::Command::Move { volume: "volume".into(), request }).unwrap();
+    model.drain(&[2], "patch", true);
+    model.wait_for_state(&[2], NodeState::Retired);
+    assert_eq!(model.get_volume().moving_to, Some(get_name(1)));
+}
+
+#[test]
 fn trapped_volume_is_built_moved_and_trimmed() {
     let mut model = Model::new(6, 6);
     model.create_volume(&[0, 1, 2]);

@@ -122,7 +122,7 @@ impl Fleet {
         self.world.submit_uncordon(&WAVE);
         self.check_phase(timeout, |world| {
             let roles = WAVE.iter().flat_map(|node| world.list_member_roles(*node));
-            roles.filter(|(_, role)| *role != Role::InSync).count()
+            roles.filter(|(_, role)| matches!(role, Role::Stale | Role::Syncing)).count()
         })
     }
 }
@@ -135,4 +135,49 @@ fn wave_does_not_wait_for_the_backlog_of_a_saturated_member() -> Outcome {
     fleet.check_retirement(seconds(5))?;
     fleet.check_reboot(seconds(5))?;
     fleet.world.check_no_error_within(seconds(5))
+}
+
+#[test]
+fn target_moves_and_serves_while_the_third_member_stalls() -> Outcome {
+    (0..4).try_for_each(|seed| {
+        run_script(Settings { allows_demotion: true, ..create_settings(seed) }, |world| {
+            world.set_paused(Machine::Node(2), true);
+            write_block(world, 0)?;
+            world.submit_move(0, 1);
+            world.run_for(MILLISECOND * 400)?;
+            write_block(world, 1)?;
+            let volume = world.get_volume(0).unwrap();
+            assert_eq!(
+                (&*volume.target_node, volume.lag.unwrap().nodes),
+                ("node-1", vec!["node-2".to_owned()])
+            );
+            world.set_paused(Machine::Node(2), false);
+            world.check_no_failure_handling()?;
+            world.check_no_error_within(MILLISECOND * 100)
+        })
+    })
+}
+
+#[test]
+fn new_target_does_not_wait_for_the_whole_backlog_of_a_slow_member() -> Outcome {
+    run_script(Settings { allows_demotion: true, ..create_settings(0) }, |world| {
+        // The stall fills the window of 512 entries, which then takes the member 4 s.
+        world.set_deep_writes(0, &[0], 8, 1);
+        world.set_paused(Machine::Node(2), true);
+        world.run_for(MILLISECOND * 400)?;
+        world.set_ingress_bandwidth(2, Some(512 << 10));
+        world.set_paused(Machine::Node(2), false);
+        world.run_for(MILLISECOND * 500)?;
+        world.take_max_latency();
+        world.submit_move(0, 1);
+        world.run_for(MILLISECOND * 500)?;
+        let volume = world.get_volume(0).unwrap();
+        assert_eq!((&*volume.target_node, volume.lag.unwrap().nodes), ("node-1", vec!["node-2".to_owned()]));
+        world.run_for(seconds(1))?;
+        world.set_deep_writes(0, &[], 0, 0);
+        world.wait_for_idle_hosts()?;
+        world.check_no_failure_handling()?;
+        world.set_ingress_bandwidth(2, None);
+        world.check_no_error_within(seconds(1))
+    })
 }
