@@ -14,6 +14,7 @@ use crate::api::{get_items, get_text, list_replica_nodes};
 use crate::daemon::{Daemon, freeze_daemons, kill_daemons, list_names, thaw_daemons};
 use crate::faults::draw_duration;
 use crate::faults::process::freeze_daemon;
+use crate::faults::storage::{WRITE_AND_SYNC_CALLS, run_with_injection};
 use crate::operator::LabelKind;
 use crate::report;
 use crate::scenario::{Fixture, RECOVERY_TIMEOUT};
@@ -26,19 +27,29 @@ const MAX_ATTEMPT_COUNT: usize = 6;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Repeats `stall_and_crash` until a replica has lacked an acknowledged write.
-pub async fn check_lagging_replica(fixture: &Fixture, rng: &mut StdRng) -> Result<()> {
+pub async fn check_lagging_replica(fixture: &Fixture, rng: &mut StdRng, moves_target: bool) -> Result<()> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        if stall_and_crash(fixture, rng).await? {
+        if stall_and_crash(fixture, rng, moves_target).await? {
             return Ok(());
         }
     }
-    anyhow::bail!("no write was acknowledged beside a frozen follower in {MAX_ATTEMPT_COUNT} attempts")
+    let action = if moves_target { "target has moved" } else { "write was acknowledged" };
+    anyhow::bail!("no {action} beside a stalled follower in {MAX_ATTEMPT_COUNT} attempts")
+}
+
+/// Returns once `is_satisfied`, or after `MAX_STALL_DURATION`.
+async fn poll_until(mut is_satisfied: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + MAX_STALL_DURATION;
+    while !is_satisfied().await && Instant::now() < deadline {
+        sleep(Duration::from_millis(1)).await;
+    }
 }
 
 /// A follower is frozen while a host writes consecutive blocks. All nodes are then frozen, and each replica that the
 /// leader calls in sync must have every acknowledged block in its files. Then `crash_replicas` follows. Returns whether
-/// the follower lacked a block.
-async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng) -> Result<bool> {
+/// the follower lacked a block. With `moves_target`, the follower has a slow disk instead, and the target must also have
+/// moved, so that the new one has inherited the lag.
+async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng, moves_target: bool) -> Result<bool> {
     let Fixture { api, cluster, load, .. } = fixture;
     let mut nodes = cluster.shuffle_nodes(rng);
     let replica_count = [3, 3, 3, 4][rng.random_range(0..4)];
@@ -48,7 +59,7 @@ async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng) -> Result<bool> {
     api.require(json!({"condition": "volumes-healthy"})).await?;
     let record = api.get(&path).await?;
     nodes[..replica_count].sort_by_key(|node| node.name != get_text(&record["target_node"]));
-    let (replicas, follower) = (&nodes[..replica_count], nodes[replica_count - 1]);
+    let (mut replicas, follower) = (nodes[..replica_count].to_vec(), nodes[replica_count - 1]);
 
     let (acknowledged_count, is_finished) = (Cell::new(0), Cell::new(false));
     let write_blocks = async {
@@ -58,18 +69,27 @@ async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng) -> Result<bool> {
             acknowledged_count.set(block_index + 1);
         }
     };
+    let action = format!("delay_enter={}", draw_duration(rng, 50..600).as_micros());
     let inject_faults = async {
         sleep(draw_duration(rng, 0..50)).await;
-        follower.freeze().await?;
-        // Above 512, the target's window for the follower is full.
-        let final_count = acknowledged_count.get() + [2, 10, 100, 600][rng.random_range(0..4)];
-        let start = Instant::now();
-        while acknowledged_count.get() < final_count && start.elapsed() < MAX_STALL_DURATION {
-            sleep(Duration::from_millis(1)).await;
+        if moves_target {
+            // The leader excludes a slow disk after about half a second.
+            sleep(draw_duration(rng, 20..100)).await;
+            api.post(&format!("{path}/move"), json!({"to": replicas[1].name})).await?;
+            poll_until(async || {
+                api.get(&path).await.is_ok_and(|record| record["target_node"] == *replicas[1].name)
+            })
+            .await;
+            sleep(draw_duration(rng, 0..150)).await;
+        } else {
+            follower.freeze().await?;
+            // Above 512, the target's window for the follower is full.
+            let final_count = acknowledged_count.get() + [2, 10, 100, 600][rng.random_range(0..4)];
+            poll_until(async || acknowledged_count.get() >= final_count).await;
         }
         is_finished.set(true);
         let block_count = acknowledged_count.get();
-        freeze_daemons(&cluster.nodes).await?;
+        freeze_daemons(cluster.nodes.iter().filter(|node| node.name != follower.name)).await?;
         let record = api.get(&path).await?;
         let holders = find_block_holders(&nodes, devices[0].volume.tag, block_count).await?;
         check_copy_counts(&holders);
@@ -84,17 +104,29 @@ async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng) -> Result<bool> {
         }
         let missed_count = holders.iter().filter(|names| !names.contains(&*follower.name)).count();
         report::log(format!("{} lacks {missed_count} blocks, and {lagging_nodes:?} lag", follower.name));
+        let has_moved = record["target_node"] == *replicas[1].name;
+        if has_moved {
+            replicas.swap(0, 1);
+        }
         let is_lagging = missed_count > 0 && lagging_nodes.contains(&json!(follower.name));
         report::add_count("lagging_replicas", u64::from(is_lagging));
+        report::add_count("inherited_lags", u64::from(is_lagging && has_moved));
         report::raise_maximum("lagging_block_count", missed_count as u64);
         let is_recovered = Cell::new(false);
         let crash = async {
-            let result = crash_replicas(fixture, replicas, rng).await;
+            let result = crash_replicas(fixture, &replicas, rng).await;
             is_recovered.set(true);
             result
         };
         tokio::join!(crash, read_last_blocks(&devices[1], block_count, &is_recovered)).0?;
-        anyhow::Ok(is_lagging)
+        anyhow::Ok(is_lagging && (has_moved || !moves_target))
+    };
+    let inject_faults = async {
+        // The preparation of a move needs an answer from every member's node, so only the disk may stall.
+        match moves_target {
+            true => run_with_injection(follower, WRITE_AND_SYNC_CALLS, &action, inject_faults).await?,
+            false => inject_faults.await,
+        }
     };
     let (result, writer) = tokio::join!(inject_faults, timeout(2 * RECOVERY_TIMEOUT, write_blocks));
     let is_lagging = result?;

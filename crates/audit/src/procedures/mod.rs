@@ -73,6 +73,7 @@ pub enum Procedure {
     DrainBesideStalls,
     CommitLog,
     Relocation,
+    InheritedLag,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
@@ -80,8 +81,11 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
     let has_second_disks = fixture.cluster.nodes[0].second_disk.is_some();
     let procedure = match procedure {
         DiskReplacement if !has_second_disks => StoreRestore,
+        InheritedLag if !fixture.can_inject_disk_errors && fixture.is_upgraded() => LaggingReplica,
         DeposedLeader if fixture.cluster.etcd_members.is_empty() => DeposedTarget,
-        LaggingReplica | ClonesAndReverts | DrainBesideStalls | Relocation if !fixture.is_upgraded() => {
+        LaggingReplica | InheritedLag | ClonesAndReverts | DrainBesideStalls | Relocation
+            if !fixture.is_upgraded() =>
+        {
             Acknowledgements
         }
         _ => procedure,
@@ -108,7 +112,8 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         CommitLog => rearrangement::check_commit_log(fixture, rng).await,
         Relocation => rearrangement::check_relocation(fixture, rng).await,
         DeposedLeader => leadership::check_deposed_leader(fixture, rng).await,
-        LaggingReplica => demotion::check_lagging_replica(fixture, rng).await,
+        LaggingReplica => demotion::check_lagging_replica(fixture, rng, false).await,
+        InheritedLag => demotion::check_lagging_replica(fixture, rng, true).await,
         LogHoles => log_holes::check_log_holes(fixture, rng).await,
         SingleReplica => copies::check_single_replica(fixture, rng).await,
         DeposedTarget => fencing::check_deposed_target(fixture, true, rng).await,
