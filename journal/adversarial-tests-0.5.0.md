@@ -1,7 +1,7 @@
 # Attempts to break the changes of 0.5.0
 
 Each protocol or format change was given to a model that had not written it. That model read the diff, and ran `voldrain-audit` on real processes, which checks every read against the recorded history.
-The runs used builds of the `dev` profile, on four cores of an overloaded machine, with data in memory or on ext4 loop devices. They say nothing about speed.
+The runs used builds of the `dev` profile, on three or four cores of an overloaded machine, with data in memory or on ext4 loop devices. They say nothing about speed.
 
 | Change | Attempt | Result |
 |---|---|---|
@@ -16,10 +16,10 @@ The runs used builds of the `dev` profile, on four cores of an overloaded machin
 | Reads of snapshots | The audit with `--snapshots` | **A fault of the earlier repair:** after corrupt metadata on one node during a rollout, 167 blocks of a snapshot stayed corrupt. A second run of that seed passed |
 | Clones and reverts | `clones-and-reverts`: 8 of each, with 14 faults in mid fill. By script: a second revert at once, a retirement and a store's rebuild in mid fill, and the restore of a backup from mid revert | No wrong block. A clone whose parent was deleted by force showed as healthy |
 | The fix of that repair: a bound on the lost stamps | Corrupt metadata, kills and power losses beside five rollouts, with snapshots read through clones | No violation. The first fault had appeared in only one of four runs, so this shows little |
-| Backups | A model of a volume under imports: 35 backups beside kills and freezes of the target, retirements, restores of the store, deletions of backups and six salvages | All 61 exports were exact. S3, encryption and schedules were not tried |
+| Backups | A model of a volume under imports: 35 backups beside kills and freezes of the target, retirements, restores of the store, deletions of backups and six salvages | All 61 exports were exact |
 | An export that skips unallocated ranges | 14 exports of a sparse 6 GiB volume after and during kills, freezes and moves | All were exact |
 | Tags on saved records | Ten restores and rebuilds after an upgrade from 0.4.0, with backups from before, during and after it, and a 0.4.0 leader in between. `store-restore` across the upgrade | No honest record was lost. Nodes were refused only where the key differed, and until a second one reported |
-| Held sends under a queue | The audit across the upgrade, with a limit of 6,000 to 18,000 packets a second that came and went | No stall in 17 faults. The client library's part was not exercised |
+| Held sends under a queue | The audit across the upgrade, with a limit of 6,000 to 18,000 packets a second that came and went | No stall in 17 faults |
 | Revocation | Three controllers with TLS, a change of leader, and a restore | **Standbys accepted a revoked certificate** for their metrics and page. After a restore of an older backup, the leader accepts it until a node has reported |
 | The history of events | 56,266 events under five kills and freezes of the leader, and a restore | No gap or duplicate |
 | Demotion by default, with flow control | The audit across the upgrade from 0.4.0 on ext4, with 22 faults and 20,563 early writes, and 22 procedures | No lost write or stale read. `store-restore` met the documented wait for one of two replicas, so it now turns demotion off for that step. `drain-under-overload` exceeded 5 s in 1 of 9 runs, and in 1 of 7 without demotion, both beside other load on the same cores |
@@ -28,8 +28,16 @@ The runs used builds of the `dev` profile, on four cores of an overloaded machin
 | Slow disks and waits for a CPU | Slow and hung disks, loss, overload and throttling across the upgrade | Nodes of both releases got their verdicts |
 | Blocks that move back after a snapshot's deletion | `relocation` on ext4 with io_uring: 41 faults, with 20 disks losing power | No violation. About 4,650 versions were at two addresses afterwards, which is the only evidence of the moves |
 | A commit log that overtakes other writes | `commit-log`: 1,558 commits beside unaligned writes, with 25 faults | No violation. No counter shows that a write overtook another |
+| Backups to S3 over TLS, with encryption | The same model on SeaweedFS, behind a proxy that failed 161 requests: lost replies (21 of them to a manifest's conditional PUT), truncated bodies, delays and status 503. Also kills, freezes, retirements, reverts and salvages | All 76 exports and 30 restores of 41 backups were exact. **`delete backup` failed after one lost reply** |
+| Schedules | Three volumes under imports, with a snapshot each second and a backup every 2 s, through 22 kills, freezes, retirements and restores of the store | 322 exports of backups and 60 of snapshots each had one instant's blocks, and none was older than its time. Every schedule resumed within 2.3 s, and no manual result expired |
+| The same | The repository's directory was renamed during a backup, as if its share were unmounted | **The upload created it again, and all later backups went there.** That is fixed |
+| The client library's held commands | Four waves and a crash under `voldrain bench`, with a limit of 3,000 to 7,000 packets a second that came and went. The median round trip was 15 to 90 ms | No error or wrong read in 189,000 requests, and a longest pause of 1.4 s. No counter shows how many commands were held |
+| The bound on lost stamps, and its replacement by a range for each mark | 50 rounds with 1,143 corrupt metadata pages on in-sync replicas while others were retired, with snapshots, deletions and kills. Every snapshot was then exported with each node as the target | 495 exports were exact and none was wrong. 24 were refused, all after damage to every in-sync replica. The volumes had 6 MiB, so many of those pages were cached or obsolete |
+| Backups by owner | 23 foreign or malformed identifiers and queries, 175 listings beside 65 kills, six changes of the owner in mid backup, and eight concurrent snapshots against a quota | No bypass. A backup that continues on another target after a change of the owner goes to the new owner. Only single pages were listed |
+| Exports through a view of a snapshot | 66 exports, each beside a kill, a freeze, a retirement, writes or a deletion | 62 were exact. Four failed after 30 s, because their volume was deleted by force |
+| Load shedding | One of ten nodes at 3 Mbit/s, while three others retired, another crashed and the leader restarted | No error or wrong read, and every drain completed. **The retirement had a pause of 8.8 s,** in one run |
 
-The 26 audit runs whose reports were kept had 321 faults and 63 million requests, without a lost write or a wrong read. Four ended with a violation: the snapshot's repair, the run in which no shard moved,
+The first 26 audit runs whose reports were kept had 321 faults and 63 million requests, without a lost write or a wrong read. Four ended with a violation: the snapshot's repair, the run in which no shard moved,
 `store-restore` before its change, and a pause of 7.8 s under overload without demotion. The report of the pause of 5.6 s with demotion was overwritten.
 
 ## The reproductions of earlier bugs
