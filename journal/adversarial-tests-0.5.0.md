@@ -36,6 +36,7 @@ The runs used builds of the `dev` profile, on three or four cores of an overload
 | Backups by owner | 23 foreign or malformed identifiers and queries, 175 listings beside 65 kills, six changes of the owner in mid backup, and eight concurrent snapshots against a quota | No bypass. A backup that continues on another target after a change of the owner goes to the new owner. Only single pages were listed |
 | Exports through a view of a snapshot | 66 exports, each beside a kill, a freeze, a retirement, writes or a deletion | 62 were exact. Four failed after 30 s, because their volume was deleted by force |
 | Load shedding | One of ten nodes at 3 Mbit/s, while three others retired, another crashed and the leader restarted | No error or wrong read, and every drain completed. **The retirement had a pause of 8.8 s,** in one run |
+| A switchover beside a lagging replica | `inherited-lag`: 16 moves while a follower's disk was slow, each followed by a search of the files and by crashes, nine with power loss | No violation. A frozen follower still holds the move, whose preparation needs an answer from every required member. The first 42 attempts never moved a target, because they froze the follower or ran an outdated executable |
 
 The first 26 audit runs whose reports were kept had 321 faults and 63 million requests, without a lost write or a wrong read. Four ended with a violation: the snapshot's repair, the run in which no shard moved,
 `store-restore` before its change, and a pause of 7.8 s under overload without demotion. The report of the pause of 5.6 s with demotion was overwritten.

@@ -63,17 +63,17 @@ fn store_restore_beside_old_nodes_loses_no_write() {
 }
 
 #[test]
-#[ignore = "needs root or sudo, nftables, and the voldrain executable built beside the check"]
+#[ignore = "needs root or sudo, nftables, strace, and the voldrain executable built beside the check"]
 fn crash_beside_a_lagging_replica_loses_no_write() {
     assert_run_passes(
         &[
             "--seed=1",
             "--duration=0s",
-            "--procedures=lagging-replica",
+            "--procedures=lagging-replica,inherited-lag",
             "--only-procedures",
             "--move-bandwidth=64MiB",
         ],
-        &["lagging_replicas"],
+        &["lagging_replicas", "inherited_lags"],
     );
 }
 
