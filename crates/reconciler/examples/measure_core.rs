@@ -14,10 +14,13 @@ mod rollout;
 
 use std::time::{Duration, Instant};
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use voldrain_api::NodeState;
 use voldrain_reconciler::{Command, Config};
-use voldrain_types::LagReport;
-use voldrain_types::control::NodeMessage;
+use voldrain_types::control::{NodeMessage, NodeStatistics};
+use voldrain_types::health::{HealthSample, LinkSample};
+use voldrain_types::{LagReport, NodeId};
 
 use crate::model::Model;
 use crate::planning::*;
@@ -144,19 +147,40 @@ fn measure_rollout() {
     }
 }
 
-/// Every node sends its budget for one second: 20 messages, each with 10 requests and the 10 readmissions before them.
+/// Returns the heartbeat of a node with two shards at 400,000 IOPS on 300 nodes: each has had traffic with 50 peers.
+fn build_busy_heartbeat(rng: &mut SmallRng, node_count: usize) -> NodeMessage {
+    let build_sample = |shard_index| {
+        let mut sample = HealthSample {
+            shard_index,
+            duration_us: 100_000,
+            work_bytes: 1 << 20,
+            cpu_time_us: 20_000,
+            disk_request_count: 100,
+            common_round_trip_us: 20_000,
+            ..Default::default()
+        };
+        sample.add_links((0..50).map(|_| LinkSample {
+            peer: NodeId(rng.random_range(1..=node_count as u32)),
+            round_trip_count: 2,
+            late_round_trip_count: rng.random_bool(0.05).into(),
+            segment_count: 4,
+            ..Default::default()
+        }));
+        sample
+    };
+    let health_samples = Vec::from_iter((0..2).map(build_sample));
+    NodeMessage::Heartbeat(NodeStatistics { health_samples, ..Default::default() })
+}
+
+/// For three seconds, every node sends the heartbeats of a busy fleet and its whole budget of demotions: 20 messages a
+/// second, each with 10 requests and the 10 readmissions before them. The event loop makes one pass for each message.
 fn measure_demotions() {
+    const SECOND_COUNT: usize = 3;
     for node_count in [300, 1000] {
-        let mut model = Model::new(node_count, node_count);
+        let (mut model, mut rng) = (Model::new(node_count, node_count), SmallRng::seed_from_u64(1));
         model.create_fleet(node_count * 150);
         model.wait_until_healthy();
-        model.run_for(Duration::from_secs(10));
-        let idle_start_count = model.transaction_count;
-        model.run_for(Duration::from_secs(1));
-        println!(
-            "{node_count} nodes: {} transactions in an idle second",
-            model.transaction_count - idle_start_count
-        );
+        model.run_for(Duration::from_secs(30));
         let mut requests = vec![Vec::new(); node_count];
         for (index, node) in model.nodes.iter().enumerate() {
             let records =
@@ -168,25 +192,36 @@ fn measure_demotions() {
                 )
             }));
         }
-        let (mut busy_time, transaction_count) = (Duration::ZERO, model.transaction_count);
-        for round in 0..20 {
+        let handle_message = |model: &mut Model, index: usize, message: NodeMessage| {
+            let start = Instant::now();
+            model.send_message(index, message);
+            model.core.process(model.now);
+            std::hint::black_box(model.core.get_next_deadline());
+            start.elapsed()
+        };
+        let (mut report_time, mut heartbeat_time) = (Duration::ZERO, Duration::ZERO);
+        let transaction_count = model.transaction_count;
+        for round in 0..20 * SECOND_COUNT {
             for (index, requests) in requests.iter().enumerate() {
                 let volumes = requests.iter().cycle().skip(10 * round).take(20).enumerate();
                 let reports = Vec::from_iter(volumes.map(|(position, &(id, node))| LagReport {
                     requested_node: node.filter(|_| position >= 10),
                     ..model.build_lag_report(index, id)
                 }));
-                let start = Instant::now();
-                model.send_message(index, NodeMessage::LagReports { reports });
-                model.core.process(model.now);
-                busy_time += start.elapsed();
+                report_time += handle_message(&mut model, index, NodeMessage::LagReports { reports });
+                if round % 2 == 0 {
+                    heartbeat_time +=
+                        handle_message(&mut model, index, build_busy_heartbeat(&mut rng, node_count));
+                }
             }
             model.run_for(Duration::from_millis(50));
         }
         println!(
-            "{node_count} nodes: {} grants in {busy_time:?} of the reconciler's thread, {} transactions",
-            model.demotion_verdicts.iter().filter(|verdict| verdict.is_granted).count(),
-            model.transaction_count - transaction_count
+            "{node_count} nodes, in a second: {} grants in {:?} of the reconciler's thread, heartbeats in {:?}, {} transactions",
+            model.demotion_verdicts.iter().filter(|verdict| verdict.is_granted).count() / SECOND_COUNT,
+            report_time / SECOND_COUNT as u32,
+            heartbeat_time / SECOND_COUNT as u32,
+            (model.transaction_count - transaction_count) as f64 / SECOND_COUNT as f64
         );
     }
 }
