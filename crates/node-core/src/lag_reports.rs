@@ -2,14 +2,20 @@
 //!
 //! One message with requests is unanswered at a time, and later requests are batched behind it. Messages and requests
 //! each have a budget. A request without one waits, oldest first, and its target withdraws it when the member answers.
-//! So on a noisy network the budget goes to the longest stalls. A report without a request waits for the next
-//! heartbeat or status report.
+//! So on a noisy network the budget goes to the longest stalls. A message that the leader answers late costs more, so
+//! the requests of a whole fleet cannot keep a queue ahead of its heartbeats. A report without a request waits for the
+//! next heartbeat or status report.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use voldrain_types::control::NodeMessage;
 use voldrain_types::{LagReport, Timestamp, VolumeId};
+
+/// After its burst, a node waits for verdicts for at most one part in this many of the time.
+const ROUND_TRIP_COST_FACTOR: u32 = 5;
+/// One stall of the leader must leave most of the burst.
+const MAX_MESSAGE_COST: Duration = Duration::from_secs(1);
 
 /// Gains a token every `INTERVAL_MS`, up to `CAPACITY`.
 #[derive(Default)]
@@ -32,6 +38,11 @@ impl<const INTERVAL_MS: u64, const CAPACITY: u32> TokenBucket<INTERVAL_MS, CAPAC
         }
         has_token
     }
+
+    /// Raises the cost of the last token to `cost`, if that is more than `INTERVAL`.
+    fn raise_cost(&mut self, cost: Duration) {
+        self.refilled_at += cost.saturating_sub(Self::INTERVAL);
+    }
 }
 
 #[derive(Default)]
@@ -39,7 +50,8 @@ pub(crate) struct LagReports {
     /// The latest report of each volume, and its position in the order of arrival.
     unsent: BTreeMap<VolumeId, (u64, LagReport)>,
     arrival_count: u64,
-    is_awaiting_verdicts: bool,
+    /// When the unanswered message was sent.
+    requested_at: Option<Timestamp>,
     message_budget: TokenBucket<50, 100>,
     /// Its capacity covers all targets of a node whose own disk stalls twice.
     request_budget: TokenBucket<5, 400>,
@@ -49,7 +61,7 @@ impl LagReports {
     /// Call it for each new stream. The shards then report again.
     pub fn discard_reports(&mut self) {
         self.unsent.clear();
-        self.is_awaiting_verdicts = false;
+        self.requested_at = None;
     }
 
     pub fn add_reports(&mut self, reports: Vec<LagReport>) {
@@ -59,8 +71,9 @@ impl LagReports {
         }
     }
 
-    pub fn handle_verdicts(&mut self) {
-        self.is_awaiting_verdicts = false;
+    pub fn handle_verdicts(&mut self, now: Timestamp) {
+        let round_trip = now.saturating_sub(self.requested_at.take().unwrap_or(now));
+        self.message_budget.raise_cost((round_trip * ROUND_TRIP_COST_FACTOR).min(MAX_MESSAGE_COST));
     }
 
     fn iter_requests(&self) -> impl Iterator<Item = &(u64, LagReport)> {
@@ -69,7 +82,7 @@ impl LagReports {
 
     /// Returns when the budget allows the next message with requests, if any waits for nothing else.
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        (!self.is_awaiting_verdicts && self.iter_requests().next().is_some())
+        (self.requested_at.is_none() && self.iter_requests().next().is_some())
             .then(|| self.message_budget.get_next_token_time().max(self.request_budget.get_next_token_time()))
     }
 
@@ -77,7 +90,7 @@ impl LagReports {
     pub fn take_message(&mut self, now: Timestamp, should_flush: bool) -> Option<NodeMessage> {
         let mut reports = Vec::new();
         if self.get_next_deadline().is_some_and(|deadline| deadline <= now) {
-            self.is_awaiting_verdicts = self.message_budget.take_token(now);
+            self.requested_at = self.message_budget.take_token(now).then_some(now);
             let mut requests =
                 Vec::from_iter(self.iter_requests().map(|(index, report)| (*index, report.volume)));
             requests.sort_unstable();
@@ -126,7 +139,7 @@ mod tests {
         queue.add_reports([build_reports(1..4, Some(NodeId(1))), build_reports(4..6, None)].concat());
         assert_eq!(take_requests(&mut queue, Timestamp::ZERO, false), (0, vec![]));
         assert_eq!(take_requests(&mut queue, Timestamp::ZERO, true), (2, vec![]));
-        queue.handle_verdicts();
+        queue.handle_verdicts(Timestamp::ZERO);
         assert_eq!(take_requests(&mut queue, Timestamp::ZERO, false), (3, vec![1, 2, 3]));
     }
 
@@ -135,7 +148,7 @@ mod tests {
         let mut queue = LagReports::default();
         queue.add_reports([100..510, 0..100].map(|volumes| build_reports(volumes, Some(NodeId(1)))).concat());
         assert_eq!(take_requests(&mut queue, Timestamp::ZERO, false), (400, Vec::from_iter(100..500)));
-        queue.handle_verdicts();
+        queue.handle_verdicts(Timestamp::ZERO);
         queue.add_reports(build_reports(500..509, None));
         assert_eq!(queue.get_next_deadline(), Some(Duration::from_millis(5)));
         assert_eq!(take_requests(&mut queue, Duration::from_millis(15), false), (12, vec![509, 0, 1]));
@@ -147,11 +160,34 @@ mod tests {
         let mut count_messages = |times_ms: std::ops::Range<u64>| {
             let is_sent = |time_ms: &u64| {
                 queue.add_reports(build_reports(0..1, Some(NodeId(1))));
-                queue.handle_verdicts();
+                queue.handle_verdicts(Duration::from_millis(*time_ms));
                 queue.take_message(Duration::from_millis(*time_ms), false).is_some()
             };
             times_ms.filter(is_sent).count()
         };
         assert_eq!([0..1000, 1000..2000].map(&mut count_messages), [119, 20]);
+    }
+
+    #[test]
+    fn node_sends_fewer_messages_to_a_leader_that_answers_late() {
+        for (round_trip_ms, expected_count) in [(5, 200), (20, 100), (100, 20), (500, 10)] {
+            let (mut queue, mut answer_time_ms) = (LagReports::default(), 0);
+            let mut count_messages = |times_ms: std::ops::Range<u64>| {
+                let is_sent = |time_ms: &u64| {
+                    let now = Duration::from_millis(*time_ms);
+                    if *time_ms == answer_time_ms {
+                        queue.handle_verdicts(now);
+                    }
+                    queue.add_reports(build_reports(0..1, Some(NodeId(1))));
+                    queue
+                        .take_message(now, false)
+                        .inspect(|_| answer_time_ms = time_ms + round_trip_ms)
+                        .is_some()
+                };
+                times_ms.filter(is_sent).count()
+            };
+            let [_, count] = [0..20_000, 20_000..30_000].map(&mut count_messages);
+            assert_eq!(count, expected_count, "round trip of {round_trip_ms} ms");
+        }
     }
 }

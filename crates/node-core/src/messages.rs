@@ -72,14 +72,14 @@ impl NodeCore {
                 return;
             }
             let message = self.inbox.pop_front().expect("the inbox has a first message");
-            if let Err(reason) = self.accept_message(message) {
+            if let Err(reason) = self.accept_message(now, message) {
                 self.inbox.clear();
                 self.streams.close(now, stream, &reason, &mut self.outputs);
             }
         }
     }
 
-    fn accept_message(&mut self, message: ControllerMessage) -> Result<(), String> {
+    fn accept_message(&mut self, now: Timestamp, message: ControllerMessage) -> Result<(), String> {
         if let ControllerMessage::Update(update) = &message {
             self.identity.apply_update(update);
         }
@@ -92,7 +92,7 @@ impl NodeCore {
             }
             // A verdict names the report that it answers, so it need not wait for the save of an earlier update.
             ControllerMessage::DemotionVerdicts { verdicts } => {
-                self.outbox.lag_reports.handle_verdicts();
+                self.outbox.lag_reports.handle_verdicts(now);
                 self.outputs.extend(
                     verdicts.into_iter().map(|verdict| Output::Shards(ShardCommand::Demotion(verdict))),
                 );
