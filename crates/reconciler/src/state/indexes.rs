@@ -236,6 +236,9 @@ impl ClusterState {
         let needed_ephemeral_nodes = self.list_needed_ephemeral_nodes(&self.volumes[&id]);
         let volume = self.volumes.0.get_mut(&id).expect("the caller found the volume");
         volume.needed_ephemeral_nodes = needed_ephemeral_nodes;
+        if let Some(lag) = &mut volume.observed.lag {
+            lag.has_unseen_grant = false;
+        }
         let counts = &mut self.index.0.volume_counts;
         *get_health_counter(counts, std::mem::replace(&mut volume.health, health)) -= 1;
         *get_health_counter(counts, health) += 1;

@@ -23,6 +23,8 @@ pub(crate) struct ReportedLag {
     /// Those of the latest report.
     epoch: Epoch,
     counter: u64,
+    /// The set was empty before a grant, and no pass over the volume has seen that grant.
+    pub has_unseen_grant: bool,
 }
 
 impl Volume {
@@ -93,9 +95,19 @@ impl ClusterState {
         );
         let unchanged = previous.filter(|lag| lag.nodes == nodes);
         let (has_changed, since) = (unchanged.is_none(), unchanged.map_or(now, |lag| lag.since));
-        volume.observed.lag =
-            Some(ReportedLag { nodes, since, epoch: report.epoch, counter: report.counter });
-        if has_changed {
+        // Most demotions end before anything depends on them. Between passes, only moves and lasting lags do.
+        let had_unseen_grant =
+            previous.is_some_and(|lag| lag.has_unseen_grant && now < lag.since + MIN_LASTING_LAG);
+        let is_reverted = had_unseen_grant && nodes.is_empty() && volume.get_move().is_none();
+        let has_unseen_grant = had_unseen_grant && !has_changed;
+        volume.observed.lag = Some(ReportedLag {
+            nodes,
+            since,
+            epoch: report.epoch,
+            counter: report.counter,
+            has_unseen_grant,
+        });
+        if has_changed && !is_reverted {
             self.work.mark_dirty(report.volume);
         }
         true
@@ -106,6 +118,7 @@ impl ClusterState {
         let now = self.now;
         let lag = self.observe_volume(id).lag.as_mut().expect("a report precedes each grant");
         if !lag.nodes.contains(&node) {
+            lag.has_unseen_grant = lag.nodes.is_empty();
             lag.nodes.push(node);
             lag.since = now;
         }

@@ -337,3 +337,19 @@ fn record_that_is_adopted_after_a_restore_keeps_its_own_lagging_set() {
         .wait_until("it is adopted", |model| model.read_stored_record().iter_required_members().count() == 2);
     assert_eq!(model.read_stored_record().lagging_nodes, []);
 }
+
+#[test]
+fn readmission_reconciles_its_volume_only_if_a_pass_has_seen_the_grant() {
+    for has_pass in [false, true] {
+        let mut model = create_cluster(3);
+        model.run_for(10 * SECOND);
+        assert!(model.request_demotion(2));
+        if has_pass {
+            model.change_node(1, |_| ());
+            model.run_for(Duration::from_millis(200));
+        }
+        let change_count = model.core.get_change_count();
+        model.readmit_member();
+        assert_eq!(model.core.get_change_count() > change_count, has_pass);
+    }
+}
