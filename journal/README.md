@@ -17,6 +17,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [A benchmark for 300 machines](fleet-benchmark.md)
 - [Congestion and demotion on noisy machines](congestion-pilot.md)
 - [Where the time goes at full size: the first run of 0.5.0](full-size-first-run.md)
+- [Slow machines in a fleet of 60](slow-machine-pilots.md)
 
 ## Replication
 
@@ -115,6 +116,7 @@ Each entry records one design decision: the problem, every option with its numbe
 
 ## The controller and its store
 
+- [The leader's load in a noisy fleet](leader-load.md)
 - [The structure of the reconciler](reconciler-structure.md)
 - [Controller: one event loop, short reads and paced joins](controller-event-loop.md)
 - [Control store: one head key, a heartbeat key and a log ring](control-store.md)

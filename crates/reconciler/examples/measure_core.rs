@@ -1,4 +1,4 @@
-//! Prints the figures in journal/wave-planning.md, journal/drain-pacing.md and journal/demotion.md:
+//! Prints the figures in journal/wave-planning.md, journal/drain-pacing.md and journal/leader-load.md:
 //! `cargo run --release -p voldrain-reconciler --example measure_core [planners|fleet|pacing|rollout|demotion]`
 
 #![allow(dead_code, unused_imports, reason = "the model and its helpers are shared with the tests")]
