@@ -36,6 +36,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Snapshots through every catch-up](snapshot-catch-up.md)
 - [Demotion: masking one late member](demotion.md)
 - [The long tail of a wave's catch-up](catch-up-tail.md)
+- [A wave beside lagging members](wave-beside-lag.md)
 - [Reverts and clones as fills](fills.md)
 - [Backups: packs of changed blocks, and a log of manifests](backups.md)
 
