@@ -227,3 +227,18 @@ fn target_that_is_cut_off_without_requests_does_not_wait_for_an_empty_budget() {
     model.run_for(Duration::from_millis(3500));
     assert_eq!(count_movable_targets(&model), 0);
 }
+
+#[test]
+fn retirement_does_not_wait_for_an_empty_budget() {
+    let mut model = create_fleet(30, 600);
+    (0..10).for_each(|index| model.change_node(index, |node| node.has_slow_replicas = true));
+    model.run_for(Duration::from_secs(2));
+    // The volumes that have dropped a slow replica need a delta for the retirement, or a destination for their target.
+    (0..10).for_each(|index| model.change_node(index, |node| node.has_slow_replicas = false));
+    let wave = Vec::from_iter(24..30);
+    let drop_count = count_events(&model, "replica-dropped");
+    assert!(drop_count >= 100, "{drop_count} drops");
+    model.drain(&wave, "patch", true);
+    let duration = model.wait_for_state(&wave, NodeState::Retired);
+    assert!(duration < Duration::from_secs(3), "{duration:?}");
+}
