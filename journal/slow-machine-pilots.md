@@ -3,3 +3,52 @@
 **Question.** On [300 machines](full-size-first-run.md) the longest pauses shared a few machines with 58 to 70% CPU steal. Does taking that share of
 three machines' cores reproduce them in a fleet of 60, and which change removes them? What does demotion gain by itself there? One machine cannot
 answer that, because its kernel moves packets for a tenth of the cost, and all its nodes share their stalls.
+
+## Method
+
+Each of 60 virtual machines with 4 AMD EPYC cores ran a node (two shards, TLS, 128 MiB of cache, ext4) and a load worker with five hosts. Three of them also ran a controller and an etcd
+member. The load for each node was that of the full-size run at 400,000 IOPS. The builds were plain release builds, and each run had a new cluster. **Each row is one run.** No read was wrong.
+
+```sh
+voldrain --config client.toml bench patch-cycle --listen ADDRESS --workers 60 --volumes 9000 --hosts 300 --volume-size 48GiB --working-set 4800MiB \
+    --layout uneven --iops 80000 --wave-size 3 --away 15s --warm-up 15s --keep-alive 15s --step-timeout 50s --no-control --seed 2
+```
+
+- **Hog:** on two machines, a real-time thread on each core took 85 and 90% of it, in bursts with a mean of 12 ms.
+- **Cap:** two machines were limited to 70 and 100 Mbit/s, where a machine needs about 170.
+
+Both conditions also slow the hosts on those machines.
+
+## The failure reproduces
+
+The first set of machines had 23% steal on average, and up to 66%. The build is cb455f0f.
+
+| Condition | Worst pause, s | I/O errors | Failovers in the run; the prefill | Write p50; p99, ms | Drain; retire; catch-up, s | Round trip outside voldrain: p50; p99, ms |
+|---|---|---|---|---|---|---|
+| None | 2.7 | 0 | 207; 0 | 36; 631 | 2.0; 1.0; 4.3 | 6.9; 93 |
+| None, without demotion | 2.0 | 0 | 186; 0 | 39; 2,376 | 1.7; 1.4; 3.4 | 6.9; 145 |
+| 65 to 75% of three machines | 1.7 | 0 | 0; 0 | 52; 1,253 | 2.4; 1.5; 3.7 | 8.4; 136 |
+| Hog, and 50 and 60% of the two machines with the most steal | **32** | **612** | 22; 307 | 55; 8,454 | 14.8; 2.1; 8.4 | 8.9; 276 |
+| Cap | **37** | **298** | 92; 180 | 61; 5,276 | Over 50 | 10.8; 148 |
+
+The last two rows have the signature of the full-size run: a target waits 9.5 s for one link, three times in a row. **Wrong guess:** steal is not needed, and a hog that takes the same share as the steal
+did is harmless. Any node that cannot carry its share causes it. The failovers without a condition came from one verdict on a machine that was merely noisy.
+
+## Each cure alone
+
+The second set of machines had 8% steal on average, so its rows compare only with each other. The cures are early versions of load shedding, of the bound on each volume's wait, and of moves
+beside a lagging member. "All" also has the [leader's changes](leader-load.md).
+
+| Condition | Build | Worst pause, s | I/O errors | Failovers in the run; the prefill | Write p50; p99, ms | Drain; retire; catch-up, s | Round trip: p50; p99, ms |
+|---|---|---|---|---|---|---|---|
+| Hog | cb455f0f | 7.7 | 0 | 0; 184 | 15; 668 | 7.8; 1.8; 3.3 | 3.1; 336 |
+| | Shedding | 5.8 | 0 | 0; 1 | 12; 545 | 2.5; 1.2; 2.8 | 2.7; 471 |
+| | Bounded waits | **30** | **65** | 2; 288 | 17; 498 | 8.4; 2.1; 2.3 | 3.4; 1,270 |
+| | All | 0.85 | 0 | 0; 0 | 14; 262 | 5.0; 0.9; 2.7 | 3.2; 128 |
+| Cap | Bounded waits | **16** | 0 | 0; 185 | 13; 330 | 5.6; 1.2; 3.5 | 2.8; 62 |
+| | All | **18** | 0 | 0; 114 | 17; 557 | 19.5; 18.4; 4.0 | 3.5; 67 |
+| None | All | 0.52 | 0 | 0; 0 | 14; 108 | 1.0; 0.8; 2.6 | 2.9; 37 |
+| 400,000 IOPS offered, 364,000 completed | All | 1.3 | 0 | 0; 0 | 83; 5,472 | 10.0; **24.6**; 5.8 | 13.1; 67 |
+
+With a hog or a cap, the longest pause of each of these runs was on a volume whose **host** ran on the slow machine. Under the hog, that machine's tunnel queued packets for up to 6 s, and by very different
+amounts from run to run, so one run cannot rank the builds. The first three runs reached their time limit during the read-back, which left 8,500 to 25,600 blocks unchecked.
