@@ -36,10 +36,22 @@ The runs used builds of the `dev` profile, on three or four cores of an overload
 | Backups by owner | 23 foreign or malformed identifiers and queries, 175 listings beside 65 kills, six changes of the owner in mid backup, and eight concurrent snapshots against a quota | No bypass. A backup that continues on another target after a change of the owner goes to the new owner. Only single pages were listed |
 | Exports through a view of a snapshot | 66 exports, each beside a kill, a freeze, a retirement, writes or a deletion | 62 were exact. Four failed after 30 s, because their volume was deleted by force |
 | Load shedding | One of ten nodes at 3 Mbit/s, while three others retired, another crashed and the leader restarted | No error or wrong read, and every drain completed. **The retirement had a pause of 8.8 s,** in one run |
-| A switchover beside a lagging replica | `inherited-lag`: 16 moves while a follower's disk was slow, each followed by a search of the files and by crashes, nine with power loss | No violation. A frozen follower still holds the move, whose preparation needs an answer from every required member. The first 42 attempts never moved a target, because they froze the follower or ran an outdated executable |
+| A switchover beside a lagging replica | `inherited-lag`: 25 moves while a follower was frozen (9) or its disk slow (16), each followed by a search of the files and by crashes, 18 with power loss | No violation. **At first a frozen follower held the move,** whose preparation needed an answer from every required member. That is fixed. One early build also waited for a slow disk, for an unknown reason |
 
 The first 26 audit runs whose reports were kept had 321 faults and 63 million requests, without a lost write or a wrong read. Four ended with a violation: the snapshot's repair, the run in which no shard moved,
 `store-restore` before its change, and a pause of 7.8 s under overload without demotion. The report of the pause of 5.6 s with demotion was overwritten.
+
+## The first promise with demotion
+
+The audit checks every read against the recorded history, and compares all blocks and replicas after each episode. These runs had `--demotion`, so they fail unless writes were acknowledged without one replica.
+The count of early writes is a lower bound, because a restart resets a node's counter. Both runs used ext4 on loop devices, and upgraded six nodes from 0.4.0 under load. Demotion starts only after the upgrade.
+
+| Build | Store | Faults | Stalls | Disks that lost power | Requests | Early writes | Violations |
+|---|---|---|---|---|---|---|---|
+| cb455f0f with load shedding | Embedded | 28 | 100 | 25 | 2.4 million | 13,336 | 0 |
+| e93b2af6 | etcd | 62 | 401 | 33 | 7.6 million | 22,637 | 0 |
+
+Both runs had kills and freezes of nodes, kills of the leader, and power losses of some and of all machines. The second also had slow and hung disks, isolations, and writes that were held across epochs.
 
 ## The reproductions of earlier bugs
 

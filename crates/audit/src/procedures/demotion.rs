@@ -47,7 +47,7 @@ async fn poll_until(mut is_satisfied: impl AsyncFnMut() -> bool) {
 
 /// A follower is frozen while a host writes consecutive blocks. All nodes are then frozen, and each replica that the
 /// leader calls in sync must have every acknowledged block in its files. Then `crash_replicas` follows. Returns whether
-/// the follower lacked a block. With `moves_target`, the follower has a slow disk instead, and the target must also have
+/// the follower lacked a block. With `moves_target`, the follower may have a slow disk instead, and the target must also have
 /// moved, so that the new one has inherited the lag.
 async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng, moves_target: bool) -> Result<bool> {
     let Fixture { api, cluster, load, .. } = fixture;
@@ -69,9 +69,13 @@ async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng, moves_target: bool
             acknowledged_count.set(block_index + 1);
         }
     };
+    let has_slow_disk = moves_target && fixture.can_inject_disk_errors && rng.random();
     let action = format!("delay_enter={}", draw_duration(rng, 50..600).as_micros());
     let inject_faults = async {
         sleep(draw_duration(rng, 0..50)).await;
+        if !has_slow_disk {
+            follower.freeze().await?;
+        }
         if moves_target {
             // The leader excludes a slow disk after about half a second.
             sleep(draw_duration(rng, 20..100)).await;
@@ -82,7 +86,6 @@ async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng, moves_target: bool
             .await;
             sleep(draw_duration(rng, 0..150)).await;
         } else {
-            follower.freeze().await?;
             // Above 512, the target's window for the follower is full.
             let final_count = acknowledged_count.get() + [2, 10, 100, 600][rng.random_range(0..4)];
             poll_until(async || acknowledged_count.get() >= final_count).await;
@@ -122,8 +125,7 @@ async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng, moves_target: bool
         anyhow::Ok(is_lagging && (has_moved || !moves_target))
     };
     let inject_faults = async {
-        // The preparation of a move needs an answer from every member's node, so only the disk may stall.
-        match moves_target {
+        match has_slow_disk {
             true => run_with_injection(follower, WRITE_AND_SYNC_CALLS, &action, inject_faults).await?,
             false => inject_faults.await,
         }

@@ -81,7 +81,6 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
     let has_second_disks = fixture.cluster.nodes[0].second_disk.is_some();
     let procedure = match procedure {
         DiskReplacement if !has_second_disks => StoreRestore,
-        InheritedLag if !fixture.can_inject_disk_errors && fixture.is_upgraded() => LaggingReplica,
         DeposedLeader if fixture.cluster.etcd_members.is_empty() => DeposedTarget,
         LaggingReplica | InheritedLag | ClonesAndReverts | DrainBesideStalls | Relocation
             if !fixture.is_upgraded() =>
