@@ -431,13 +431,13 @@ fn io_benchmark_runs_the_steps_of_each_shape_on_sparse_volumes() {
     let report = run_benchmark(TempDir::new().unwrap().path(), flags);
     let steps: Vec<_> =
         report["shapes"].as_array().unwrap().iter().map(|row| row["step"].as_str().unwrap()).collect();
-    let restart_steps = "control away start catch-up";
+    let restart_steps = "control away start catch-up afterwards";
     assert_eq!(
         steps.join(" "),
         format!("control discard {restart_steps} {restart_steps} alone peak overload afterwards")
     );
-    assert_eq!(report["shapes"][10]["competitor_iops"], 0.0);
-    assert!(report["shapes"][12]["competitor_iops"].as_f64() > Some(0.0));
+    assert_eq!(report["shapes"][12]["competitor_iops"], 0.0);
+    assert!(report["shapes"][14]["competitor_iops"].as_f64() > Some(0.0));
 }
 
 #[test]

@@ -117,6 +117,10 @@ impl Run<'_> {
     /// Measures for `--duration` after a warm-up, and returns the rate of all volumes.
     async fn measure_steady_step(&mut self, shape: Shape, name: Option<&'static str>) -> Result<f64> {
         sleep(WARM_UP_DURATION).await;
+        self.measure_period(shape, name).await
+    }
+
+    async fn measure_period(&mut self, shape: Shape, name: Option<&'static str>) -> Result<f64> {
         let duration = self.args.duration;
         let wait = async {
             sleep(duration).await;
@@ -157,7 +161,9 @@ impl Run<'_> {
         self.measure_step(shape, Some("start"), testbed.end_outage(active_outage, &options)).await?;
         self.measure_step(shape, Some("catch-up"), testbed.wait_until(Condition::NodesInSync { nodes }))
             .await?;
-        Ok(())
+        // The node's caches are still cold, and the requests that were due during its outage are discarded.
+        self.set_workloads(workloads, &[], MEASURED_GROUP).await?;
+        self.measure_period(shape, Some("afterwards")).await.map(drop)
     }
 
     /// The measured volume is the first extra one, and the main volumes are its competitors.
