@@ -23,9 +23,8 @@ change, and a store without snapshots keeps its format.
 - **A large discard is deferred, not split.** With a snapshot, a discard must read each leaf to move its versions. Splitting discards at the
   target would have put an engine limit into the protocol, and would not bound a resync's extents. A checkpoint examines 2,048 such leaves
   and defers the rest. A group without a write since the snapshot moves whole. Single regions do not, although they could.
-- **A lost version marks its block for all snapshots.** The stamp of a lost entry is unknown, so nothing says which snapshot needed it. One
-  range set for the replica is simple, and the repair copies all versions of those blocks anyway. The price is that a snapshot which did not
-  need the version also reads as corrupt there until the repair.
+- **A lost version marked its block for all snapshots** at first, because the stamp of a lost entry is unknown. That was simple, but let a resync
+  spread the damage, so a mark now has [a range of stamps](bugs/lost-version-spreads.md).
 - **A hole in the log must not hide a snapshot.** A replay that misses the creation would free the versions which later writes replace. The first
   plan was to distrust such a replica until its next resync, and to rebuild it if it had passed a snapshot. That costs a whole copy for one
   corrupt frame, and fails when it is the last replica. Now each frame repeats the replica's list until a checkpoint covers the change.

@@ -13,7 +13,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_disk_io::{Operation, WriteData};
-use voldrain_storage::{Entry, LogIndex, Operation as EntryOperation, Record, ReplicaState, StoreEvent};
+use voldrain_storage::{
+    Entry, LogIndex, LostVersions, Operation as EntryOperation, Record, ReplicaState, StoreEvent,
+};
 use voldrain_types::{
     BLOCK_SIZE, LONG_WAIT_THRESHOLD, ReplicaId, SequenceNumber, Snapshot, Timestamp, VolumeId,
 };
@@ -159,7 +161,7 @@ fn get_cost(action: &Action, is_bypassed: bool) -> Cost {
             ..
         }) => get_snapshot_bytes(snapshot),
         Action::Apply(Record::InstallOlderVersions { versions, .. }) => {
-            versions.lost_blocks.len() as u64 * POSITION_BYTES
+            versions.losses.len() as u64 * 2 * POSITION_BYTES
         }
         _ => 0,
     };
@@ -307,11 +309,15 @@ impl Admission {
         self.queues.get(&id).into_iter().flat_map(|queue| &queue.changes).map(|(_, change)| change)
     }
 
-    /// Returns the blocks of which the replica's queued copies may lack an older version.
-    pub fn list_queued_snapshot_losses(&self, id: ReplicaId) -> impl Iterator<Item = &Range<u64>> {
+    /// Returns the older versions that the replica's queued copies may lack.
+    pub fn list_queued_snapshot_losses(&self, id: ReplicaId) -> impl Iterator<Item = &LostVersions> {
         let records = self.queues.get(&id).into_iter().flat_map(|queue| &queue.records);
         records.flat_map(|record| match &record.action {
-            Action::Apply(Record::InstallOlderVersions { versions, .. }) => &versions.lost_blocks[..],
+            Action::Apply(Record::InstallOlderVersions { versions, repaired_blocks })
+                if repaired_blocks.is_empty() =>
+            {
+                &versions.losses[..]
+            }
             _ => &[],
         })
     }

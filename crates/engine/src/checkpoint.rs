@@ -310,13 +310,11 @@ impl Checkpointer {
                 for (map, changes) in writeback.deferred_changes.drain(..) {
                     checkpoint.get_state_mut(map).deferred_changes.extend(changes);
                 }
-                for (map, blocks, max_stamp) in writeback.lost_snapshot_blocks.drain(..) {
-                    let state = checkpoint.get_state_mut(map);
-                    state.lost_snapshot_blocks.push((&blocks).into());
-                    state.max_lost_snapshot_stamp = state.max_lost_snapshot_stamp.max(max_stamp.0);
+                for (map, lost) in writeback.lost_versions.drain(..) {
                     if let Some(id) = context.replicas.find_map_owner(map) {
-                        context.add_damaged_snapshot_blocks(id, blocks, Some(max_stamp));
+                        context.add_lost_versions(id, &lost);
                     }
+                    checkpoint.get_state_mut(map).lost_versions.push(lost.into());
                 }
                 let queued_count = context.devices.get_queued_write_count();
                 context.devices.start_writes(depth);

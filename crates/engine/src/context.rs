@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use voldrain_storage::StoreEvent;
+use voldrain_storage::{LostVersions, StoreEvent};
 use voldrain_types::{ReplicaId, SequenceNumber};
 
 use crate::StoreConfig;
@@ -13,6 +13,7 @@ use crate::disk::DiskLoad;
 use crate::format::{BLOCK_BYTES, EXTENT_BLOCKS};
 use crate::log::Log;
 use crate::replica::Replicas;
+use crate::snapshot_changes::SnapshotChanges;
 use crate::tree::Tree;
 
 /// The free extents that are kept ready while writes bypass the log.
@@ -44,24 +45,23 @@ pub struct Context {
 }
 
 impl Context {
-    /// Notes that an older version of `blocks` with at most `max_lost_stamp` is lost, or else that it is corrupt or unreadable.
-    pub fn add_damaged_snapshot_blocks(
-        &mut self,
-        id: ReplicaId,
-        blocks: Range<u64>,
-        max_lost_stamp: Option<SequenceNumber>,
-    ) {
+    /// Notes that an older version of `blocks` is corrupt or unreadable.
+    pub fn add_damaged_snapshot_blocks(&mut self, id: ReplicaId, blocks: Range<u64>) {
+        self.add_snapshot_damage(id, |snapshots| {
+            let is_new = snapshots.unreadable_blocks.gaps(&blocks).next().is_some();
+            snapshots.unreadable_blocks.insert(blocks);
+            is_new
+        });
+    }
+
+    pub fn add_lost_versions(&mut self, id: ReplicaId, lost: &LostVersions) {
+        self.add_snapshot_damage(id, |snapshots| snapshots.lost_versions.add_loss(lost));
+    }
+
+    /// `add_damage` returns whether the damage is new.
+    fn add_snapshot_damage(&mut self, id: ReplicaId, add_damage: impl FnOnce(&mut SnapshotChanges) -> bool) {
         let Some(replica) = self.replicas.get_replica_mut(id) else { return };
-        let snapshots = &mut replica.snapshots;
-        let has_snapshots = !snapshots.get_retained().is_empty();
-        snapshots.max_lost_stamp = snapshots.max_lost_stamp.max(max_lost_stamp.unwrap_or_default());
-        let damaged_blocks = if max_lost_stamp.is_some() {
-            &mut snapshots.lost_blocks
-        } else {
-            &mut snapshots.unreadable_blocks
-        };
-        if has_snapshots && damaged_blocks.gaps(&blocks).next().is_some() {
-            damaged_blocks.insert(blocks);
+        if !replica.snapshots.get_retained().is_empty() && add_damage(&mut replica.snapshots) {
             self.events.push_back(StoreEvent::SnapshotsDamaged { replica: id, volume: replica.state.volume });
         }
     }

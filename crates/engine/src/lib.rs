@@ -30,6 +30,7 @@ mod latency_histogram;
 mod leak_collector;
 mod location;
 mod log;
+mod lost_versions;
 mod map;
 mod map_id;
 pub mod migration;

@@ -6,8 +6,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use rangemap::RangeSet;
-use voldrain_storage::{ScanMode, find_retaining_snapshot};
+use voldrain_storage::{LostVersions, ScanMode, StampRange, find_retaining_snapshot};
 use voldrain_types::{ReplicaId, SequenceNumber};
 
 use crate::admission::Admission;
@@ -15,6 +14,7 @@ use crate::changes::{Change, ChangeMap};
 use crate::context::Context;
 use crate::devices::{PageKey, Pins};
 use crate::format::pages::MAX_STAMP;
+use crate::lost_versions::LostVersionMap;
 use crate::view::{Lookup, Piece, Source, View};
 
 enum LayerSource<'a> {
@@ -54,13 +54,12 @@ pub struct OlderView<'a> {
     /// See `ScanMode::get_snapshot`.
     scanned_snapshot: Option<SequenceNumber>,
     is_revert: bool,
-    /// Versions up to this stamp are omitted.
-    after: SequenceNumber,
+    /// Other versions are omitted, and so are their losses.
+    stamps: StampRange,
+    /// Whether no copy is ahead of the log or behind it, so that the replica knows every snapshot of its versions.
+    is_complete: bool,
     end: u64,
-    /// The blocks of which a version may be missing.
-    pub lost_blocks: RangeSet<u64>,
-    /// See `OlderVersions::max_lost_stamp`.
-    pub max_lost_stamp: SequenceNumber,
+    pub lost_versions: LostVersionMap,
     /// The blocks for which the map of a snapshot has an unreadable page.
     pub unreadable_pages: Vec<(SequenceNumber, Range<u64>)>,
 }
@@ -75,38 +74,32 @@ impl<'a> OlderView<'a> {
         blocks: Range<u64>,
         mode: ScanMode,
     ) -> Option<Self> {
-        let after = match mode {
+        let stamps = match mode {
             ScanMode::Contents => return None,
-            ScanMode::Snapshot { after, .. }
-            | ScanMode::SnapshotRanges { after, .. }
-            | ScanMode::Changes { after, .. } => after,
-            ScanMode::Checksums | ScanMode::Hashes | ScanMode::Revert { .. } => SequenceNumber(0),
+            ScanMode::Changes { after, through } => StampRange { after, through },
+            ScanMode::Snapshot { after, .. } | ScanMode::SnapshotRanges { after, .. } => {
+                StampRange { after, ..StampRange::ALL }
+            }
+            ScanMode::Checksums | ScanMode::Hashes | ScanMode::Revert { .. } => StampRange::ALL,
         };
         let scanned_snapshot = mode.get_snapshot();
         let replica = context.replicas.get_replica(id)?;
         let state = admission.get_queued_state(id).unwrap_or(&replica.state);
         let snapshots = Vec::from_iter(state.list_retained_snapshots());
-        // A replica that has every write up to `after` may have the lost versions, and must not mark them too. Unless a copy
-        // is ahead of the log, no older version is newer than the last snapshot.
-        let mut max_lost_stamp = match state.gaps.is_empty() && state.source_positions.is_empty() {
-            true => replica.snapshots.max_lost_stamp.min(snapshots.last().copied().unwrap_or(MAX_STAMP)),
-            false => replica.snapshots.max_lost_stamp,
-        };
-        let losses = (replica.snapshots.lost_blocks.overlapping(&blocks))
-            .filter(|_| max_lost_stamp > after)
-            .chain(admission.list_queued_snapshot_losses(id));
-        let losses = losses.map(|lost| lost.start.max(blocks.start)..lost.end.min(blocks.end));
-        let mut lost_blocks = RangeSet::from_iter(losses.filter(|lost| !lost.is_empty()));
-        if admission.list_queued_snapshot_losses(id).next().is_some() {
-            max_lost_stamp = MAX_STAMP;
-        }
-        if scanned_snapshot.is_some_and(|sequence| !snapshots.contains(&sequence)) {
-            lost_blocks.insert(blocks.clone());
-        } else if snapshots.is_empty() && lost_blocks.is_empty() {
+        let queued_losses = admission.list_queued_snapshot_losses(id).map(|lost| LostVersions {
+            blocks: lost.blocks.start.max(blocks.start)..lost.blocks.end.min(blocks.end),
+            stamps: lost.stamps,
+        });
+        let losses = replica.snapshots.lost_versions.find_losses(blocks.clone()).chain(queued_losses);
+        let lost_versions = LostVersionMap::from_iter(
+            losses.map(|lost| LostVersions { stamps: lost.stamps.intersect(stamps), ..lost }),
+        );
+        if scanned_snapshot.is_none() && snapshots.is_empty() && lost_versions.is_empty() {
             return None;
         }
 
-        let is_searched = |snapshot: SequenceNumber| snapshot > after && Some(snapshot) >= scanned_snapshot;
+        let is_searched =
+            |snapshot: SequenceNumber| snapshot > stamps.after && Some(snapshot) >= scanned_snapshot;
         let queued = admission
             .list_queued_changes(id)
             .filter(|change| change.blocks.start < blocks.end && blocks.start < change.blocks.end);
@@ -135,10 +128,10 @@ impl<'a> OlderView<'a> {
             snapshots,
             scanned_snapshot,
             is_revert: matches!(mode, ScanMode::Revert { .. }),
-            after,
+            stamps,
+            is_complete: state.gaps.is_empty() && state.source_positions.is_empty(),
             end: blocks.end,
-            lost_blocks,
-            max_lost_stamp,
+            lost_versions,
             unreadable_pages: Vec::new(),
         })
     }
@@ -160,7 +153,10 @@ impl<'a> OlderView<'a> {
     pub fn find_versions(&mut self, mut latest: Piece) -> Versions {
         let latest_stamp = if latest.is_lost() { MAX_STAMP } else { latest.stamp };
         let oldest_snapshot = self.scanned_snapshot.or(self.snapshots.first().copied());
-        if latest_stamp <= self.after || oldest_snapshot.is_none_or(|oldest| latest_stamp <= oldest) {
+        if latest_stamp <= self.stamps.after || oldest_snapshot.is_none_or(|oldest| latest_stamp <= oldest) {
+            if self.is_complete && !latest.is_lost() {
+                self.lost_versions.remove_blocks(latest.blocks.clone());
+            }
             let mut versions = Versions::from(latest);
             versions.piece.take_if(|_| self.is_revert);
             return versions;
@@ -168,13 +164,13 @@ impl<'a> OlderView<'a> {
         let (block, mut missing_keys) = (latest.blocks.start, Vec::new());
         self.advance_layers(block, &mut missing_keys);
         let mut end = self.layers.iter().map(|layer| layer.end).fold(latest.blocks.end, u64::min);
-        let mut is_lost = false;
-        if let Some(lost) = self.lost_blocks.overlapping(block..end).next() {
-            is_lost = lost.start <= block;
-            end = end.min(if is_lost { lost.end } else { lost.start });
+        let mut lost_stamps = None;
+        if let Some(lost) = self.lost_versions.find_losses(block..end).next() {
+            lost_stamps = (lost.blocks.start == block).then_some(lost.stamps);
+            end = if lost_stamps.is_some() { lost.blocks.end } else { lost.blocks.start };
         }
         let pieces = self.layers.iter().filter_map(|layer| layer.piece.as_ref());
-        let mut pieces = Vec::from_iter(pieces.filter(|piece| piece.stamp > self.after).cloned());
+        let mut pieces = Vec::from_iter(pieces.filter(|piece| piece.stamp > self.stamps.after).cloned());
         pieces.sort_by_key(|piece| (Reverse(piece.stamp), matches!(piece.source, Source::Corrupt)));
         let mut next_stamp = latest_stamp;
         pieces.retain(|piece| {
@@ -183,6 +179,21 @@ impl<'a> OlderView<'a> {
             is_retained
         });
         pieces.iter_mut().chain([&mut latest]).for_each(|piece| piece.narrow_blocks(block..end));
+        let is_lost_in = |sequence: SequenceNumber| {
+            lost_stamps.is_some_and(|lost_stamps| {
+                let mut known_stamps = [&latest].into_iter().chain(&pieces).map(|piece| piece.stamp);
+                let after =
+                    known_stamps.find(|stamp| (1..=sequence.0).contains(&stamp.0)).unwrap_or_default();
+                !lost_stamps.intersect(StampRange { after, through: sequence }).is_empty()
+            })
+        };
+        let is_lost = match self.scanned_snapshot {
+            Some(sequence) => is_lost_in(sequence),
+            None => !self.is_complete || latest.is_lost() || self.snapshots.iter().copied().any(is_lost_in),
+        };
+        if lost_stamps.is_some() && !is_lost {
+            self.lost_versions.remove_blocks(block..end);
+        }
         let (piece, older_pieces) = match self.scanned_snapshot {
             None => (Some(latest), pieces),
             Some(_) if is_lost || latest.is_lost() => (Some(Piece::new_lost(block..end)), Vec::new()),
@@ -210,22 +221,28 @@ impl<'a> OlderView<'a> {
                     describe_change(changes.find_changes(block..self.end).next())
                 }
                 LayerSource::QueuedChange(change) => describe_change(Some(change)),
-                LayerSource::Pages(view, snapshot) => match view.find_blocks(block, Some(self.after)) {
-                    (Lookup::Found(SequenceNumber(0), Source::Corrupt), end) => {
-                        self.lost_blocks.insert(block..end);
-                        self.max_lost_stamp = self.max_lost_stamp.max(view.get_max_region_stamp(block));
-                        self.unreadable_pages.extend(snapshot.map(|snapshot| (snapshot, block..end)));
-                        (end, None)
+                LayerSource::Pages(view, snapshot) => {
+                    match view.find_blocks(block, Some(self.stamps.after)) {
+                        (Lookup::Found(SequenceNumber(0), Source::Corrupt), end) => {
+                            let stamps =
+                                StampRange::new_through(view.get_max_stamp_of_lost_blocks(block..end));
+                            self.lost_versions.add_loss(&LostVersions {
+                                blocks: block..end,
+                                stamps: stamps.intersect(self.stamps),
+                            });
+                            self.unreadable_pages.extend(snapshot.map(|snapshot| (snapshot, block..end)));
+                            (end, None)
+                        }
+                        (Lookup::Found(stamp, source), end) => {
+                            (end, Some(Piece { blocks: block..end, stamp, source }))
+                        }
+                        (Lookup::Skipped, end) => (end, None),
+                        (Lookup::Missing(key, _), end) => {
+                            missing_keys.push(key);
+                            (end, None)
+                        }
                     }
-                    (Lookup::Found(stamp, source), end) => {
-                        (end, Some(Piece { blocks: block..end, stamp, source }))
-                    }
-                    (Lookup::Skipped, end) => (end, None),
-                    (Lookup::Missing(key, _), end) => {
-                        missing_keys.push(key);
-                        (end, None)
-                    }
-                },
+                }
             };
         }
     }

@@ -460,12 +460,7 @@ fn load_replica(
     replica
         .lost_blocks
         .extend(stored.lost_blocks.iter().map(Range::from).filter(|blocks| !blocks.is_empty()));
-    let lost_snapshot_blocks = Vec::from_iter(stored.lost_snapshot_blocks.iter().map(Range::from));
-    replica.snapshots.update_lost_blocks(
-        &lost_snapshot_blocks,
-        SequenceNumber(stored.max_lost_snapshot_stamp),
-        &(0..0),
-    );
+    replica.snapshots.add_losses(&Vec::from_iter(stored.lost_versions.iter().map(Into::into)));
     for stored_change in &stored.deferred_changes {
         let change = decode_change(stored_change).ok_or_else(new_unknown_kind_error)?;
         replica.insert_earlier_changes(stored_change.snapshot.map(SequenceNumber), [change], freed);

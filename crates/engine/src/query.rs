@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use voldrain_disk_io::Output;
 use voldrain_storage::{
-    Extent, ExtentContent, OlderVersions, ScanMode, ScanResult, StoreEvent, Urgency, WeakBlock,
+    Extent, ExtentContent, LostVersions, OlderVersions, ScanMode, ScanResult, StoreEvent, Urgency, WeakBlock,
 };
 use voldrain_types::{BLOCK_SIZE, ReplicaId, SequenceNumber, Timestamp};
 
@@ -72,8 +72,7 @@ struct Selection {
     older_piece_count: usize,
     next_block: u64,
     /// As in `OlderView`.
-    lost_snapshot_blocks: Vec<Range<u64>>,
-    max_lost_stamp: SequenceNumber,
+    losses: Vec<LostVersions>,
     unreadable_snapshot_pages: Vec<(SequenceNumber, Range<u64>)>,
 }
 
@@ -243,12 +242,8 @@ fn select_for_scan(
     };
     older_pieces.sort_by_key(|piece| piece.stamp);
     selection.pieces.append(&mut older_pieces);
-    if let Some(OlderView { lost_blocks, max_lost_stamp, unreadable_pages, .. }) = older_view {
-        let lost_blocks = lost_blocks.into_iter().filter(|lost| lost.start < block);
-        selection.lost_snapshot_blocks = lost_blocks.map(|lost| lost.start..lost.end.min(block)).collect();
-        if !selection.lost_snapshot_blocks.is_empty() {
-            selection.max_lost_stamp = max_lost_stamp;
-        }
+    if let Some(OlderView { lost_versions, unreadable_pages, .. }) = older_view {
+        selection.losses = lost_versions.find_losses(view.blocks.start..block).collect();
         selection.unreadable_snapshot_pages = unreadable_pages;
     }
     Ok(selection)
@@ -416,17 +411,16 @@ impl Query {
         for piece in
             older_pieces.iter().filter(|piece| matches!(piece.source, Source::Corrupt) && !piece.is_lost())
         {
-            context.add_damaged_snapshot_blocks(self.replica, piece.blocks.clone(), None);
+            context.add_damaged_snapshot_blocks(self.replica, piece.blocks.clone());
         }
         // Writeback marks the versions that are lost with a live page, and no repair of them holds before that.
-        let is_unmarked = |blocks| {
+        let is_unmarked = |lost: &LostVersions| {
             let replica = context.replicas.get_replica(self.replica);
-            replica.is_some_and(|replica| replica.snapshots.lost_blocks.gaps(blocks).next().is_some())
+            replica.is_some_and(|replica| !replica.snapshots.lost_versions.contains_blocks(&lost.blocks))
         };
-        context.needs_checkpoint |=
-            !self.pins.has_read_error && selection.lost_snapshot_blocks.iter().any(is_unmarked);
+        context.needs_checkpoint |= !self.pins.has_read_error && selection.losses.iter().any(is_unmarked);
         for (snapshot, blocks) in &selection.unreadable_snapshot_pages {
-            context.add_damaged_snapshot_blocks(self.replica, blocks.clone(), None);
+            context.add_damaged_snapshot_blocks(self.replica, blocks.clone());
             if !self.pins.has_read_error {
                 context.request_snapshot_page_rewrite(self.replica, *snapshot, blocks.clone());
             }
@@ -559,8 +553,7 @@ impl Query {
         if mode.get_snapshot().is_none() {
             older_versions.extents = older_pieces.chunk_by(is_continuation).map(build_extent).collect();
             older_versions.extents.sort_by_key(|extent| extent.blocks.start);
-            older_versions.lost_blocks = selection.lost_snapshot_blocks.clone();
-            older_versions.max_lost_stamp = selection.max_lost_stamp;
+            older_versions.losses = selection.losses.clone();
         }
         let has_read_error = self.pins.has_read_error
             || self.read_error_counts.values().any(|count| *count >= IMMEDIATE_READ_ATTEMPTS);

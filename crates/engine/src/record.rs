@@ -351,9 +351,8 @@ impl Action {
             Self::Apply(Record::InstallOlderVersions { versions, repaired_blocks }) => {
                 Stored::InstallOlderVersions(messages::InstallOlderVersions {
                     extents: versions.extents.iter().filter_map(encode_extent).collect(),
-                    lost_blocks: versions.lost_blocks.iter().map(Span::from).collect(),
+                    losses: versions.losses.iter().cloned().map(Into::into).collect(),
                     repaired_blocks: repaired_blocks.into(),
-                    max_lost_stamp: versions.max_lost_stamp.0,
                 })
             }
             Self::Apply(Record::ReleaseSnapshot(sequence)) => Stored::ReleaseSnapshot(sequence.0),
@@ -408,8 +407,7 @@ impl Action {
             Stored::InstallOlderVersions(install) => Record::InstallOlderVersions {
                 versions: OlderVersions {
                     extents: decode_extents(&install.extents, data)?,
-                    lost_blocks: install.lost_blocks.iter().map(Range::from).collect(),
-                    max_lost_stamp: SequenceNumber(install.max_lost_stamp),
+                    losses: install.losses.iter().map(Into::into).collect(),
                 },
                 repaired_blocks: (&install.repaired_blocks).into(),
             },
@@ -616,8 +614,7 @@ pub fn encode_state(
         snapshots: if keeps_snapshots { Vec::new() } else { snapshots.iter().map(encode_snapshot).collect() },
         keeps_snapshots,
         released_snapshots: released_snapshots.iter().map(|sequence| sequence.0).collect(),
-        lost_snapshot_blocks: Vec::new(),
-        max_lost_snapshot_stamp: 0,
+        lost_versions: Vec::new(),
         fill_progress: encode_fill_progress(*fill_progress),
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rustc_hash::FxHashMap;
-use voldrain_storage::{Entry, Operation, Record, ReplicaState};
+use voldrain_storage::{ALL_BLOCKS, Entry, Operation, Record, ReplicaState};
 use voldrain_types::{ReplicaId, SequenceNumber, Timestamp};
 
 use crate::changes::{Change, ChangeMap, Content};
@@ -167,11 +167,10 @@ impl Replica {
                 })
             }
             (Record::InstallOlderVersions { versions, repaired_blocks }, source) => {
-                self.snapshots.update_lost_blocks(
-                    &versions.lost_blocks,
-                    versions.max_lost_stamp,
-                    repaired_blocks,
-                );
+                match repaired_blocks.is_empty() {
+                    true => self.snapshots.add_losses(&versions.losses),
+                    false => self.snapshots.apply_repair(repaired_blocks, &versions.losses),
+                }
                 source.list_install_changes(record, &mut |change| {
                     if matches!(change.content, Content::Corrupt) {
                         self.snapshots.add_corrupt_version(change.blocks.clone());
@@ -454,8 +453,12 @@ impl Replicas {
                 map: replica.map,
                 state: messages::Replica {
                     lost_blocks: replica.lost_blocks.iter().map(Into::into).collect(),
-                    lost_snapshot_blocks: replica.snapshots.lost_blocks.iter().map(Into::into).collect(),
-                    max_lost_snapshot_stamp: replica.snapshots.max_lost_stamp.0,
+                    lost_versions: replica
+                        .snapshots
+                        .lost_versions
+                        .find_losses(ALL_BLOCKS)
+                        .map(Into::into)
+                        .collect(),
                     ..encode_state(id, &replica.state, replica.damage.clone(), keeps_snapshots)
                 },
                 tail: replica.state.tail.iter().map(|entry| (entry.clone(), get_source(entry))).collect(),

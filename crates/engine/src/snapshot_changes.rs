@@ -8,11 +8,12 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rustc_hash::FxHashSet;
-use voldrain_storage::{Entry, Operation, ReplicaState, find_retaining_snapshot};
+use voldrain_storage::{Entry, LostVersions, Operation, ReplicaState, find_retaining_snapshot};
 use voldrain_types::SequenceNumber;
 
 use crate::changes::{Change, ChangeMap, Content, Precedence};
 use crate::format::{Address, GROUP_BLOCKS, REGION_BLOCKS};
+use crate::lost_versions::LostVersionMap;
 
 /// A version that has left a map, with the stamp that has stayed there.
 pub type Displaced = (Change, SequenceNumber);
@@ -48,10 +49,7 @@ pub struct SnapshotChanges {
     changes: BTreeMap<SequenceNumber, ChangeMap>,
     /// The pages into which writeback may move stored versions: the snapshot, the blocks of a page, and its index.
     reserved_pages: FxHashSet<(SequenceNumber, u64, u64)>,
-    /// The blocks of which an older version may be missing.
-    pub lost_blocks: RangeSet<u64>,
-    /// No such version has a higher stamp.
-    pub max_lost_stamp: SequenceNumber,
+    pub lost_versions: LostVersionMap,
     /// The blocks of which this run has found an older version corrupt or unreadable.
     pub unreadable_blocks: RangeSet<u64>,
     /// Whether a record has added to either set, and no event has reported that yet.
@@ -181,7 +179,7 @@ impl SnapshotChanges {
         self.move_unretained_changes(freed);
         // A copy may have lacked a version for a snapshot that this replica has yet to commit.
         if self.retained.is_empty() && state.gaps.is_empty() && state.source_positions.is_empty() {
-            (self.lost_blocks, self.max_lost_stamp, self.unreadable_blocks) = Default::default();
+            (self.lost_versions, self.unreadable_blocks) = Default::default();
         }
     }
 
@@ -207,24 +205,17 @@ impl SnapshotChanges {
         self.changes.values_mut().for_each(|changes| changes.discard_all(freed));
     }
 
-    /// Follows `Record::InstallOlderVersions`.
-    pub fn update_lost_blocks(
-        &mut self,
-        lost_blocks: &[Range<u64>],
-        max_stamp: SequenceNumber,
-        repaired_blocks: &Range<u64>,
-    ) {
-        if !repaired_blocks.is_empty() {
-            self.lost_blocks.remove(repaired_blocks.clone());
-            self.unreadable_blocks.remove(repaired_blocks.clone());
-        }
-        if !lost_blocks.is_empty() {
-            self.max_lost_stamp = self.max_lost_stamp.max(max_stamp).max(SequenceNumber(1));
-        } else if self.lost_blocks.is_empty() {
-            self.max_lost_stamp = SequenceNumber(0);
-        }
-        self.lost_blocks.extend(lost_blocks.iter().filter(|blocks| !blocks.is_empty()).cloned());
-        self.has_new_damage |= !lost_blocks.is_empty();
+    pub fn add_losses(&mut self, losses: &[LostVersions]) {
+        losses.iter().for_each(|lost| self.has_new_damage |= self.lost_versions.add_loss(lost));
+    }
+
+    /// Follows a copy of all versions of `blocks`, apart from `source_losses`.
+    pub fn apply_repair(&mut self, blocks: &Range<u64>, source_losses: &[LostVersions]) {
+        let source_losses = LostVersionMap::from_iter(source_losses.iter().cloned());
+        self.lost_versions.apply_repair(blocks.clone(), &source_losses);
+        let lost_blocks =
+            RangeSet::from_iter(source_losses.find_losses(blocks.clone()).map(|lost| lost.blocks));
+        lost_blocks.gaps(blocks).for_each(|intact_blocks| self.unreadable_blocks.remove(intact_blocks));
     }
 
     /// Notes that a corrupt version of `blocks` may have become an older one.

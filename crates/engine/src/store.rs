@@ -379,7 +379,7 @@ impl Store {
         {
             return PageDecision::Replace;
         }
-        self.context.add_damaged_snapshot_blocks(id, blocks, None);
+        self.context.add_damaged_snapshot_blocks(id, blocks);
         PageDecision::Defer
     }
 

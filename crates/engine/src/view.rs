@@ -10,7 +10,7 @@ use crate::cache::PageKind;
 use crate::changes::{Change, ChangeMap, Content, get_checksum};
 use crate::devices::{Devices, PageKey, Pins};
 use crate::format::checksum::ChecksumMatch;
-use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region};
+use crate::format::pages::{BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region, read_max_lost_stamp};
 use crate::format::{Address, GROUP_BLOCKS, REGION_BLOCKS, get_unit_blocks};
 use crate::map::{BlockMap, GroupLookup};
 
@@ -165,8 +165,19 @@ impl<'a> View<'a> {
         self.get_max_region_stamp(block).min(committed)
     }
 
+    /// Returns a bound for the lost stamps of `blocks`, which the last call of `find_blocks` has found.
+    pub fn get_max_stamp_of_lost_blocks(&self, blocks: Range<u64>) -> SequenceNumber {
+        let leaf = self.leaf.filter(|(region, _)| *region == blocks.start / REGION_BLOCKS);
+        let max_stamp = leaf.and_then(|(_, leaf)| {
+            let mut stamps =
+                blocks.clone().map(|block| read_max_lost_stamp(leaf, (block % REGION_BLOCKS) as usize));
+            stamps.try_fold(SequenceNumber(0), |max_stamp, stamp| Some(max_stamp.max(stamp?)))
+        });
+        max_stamp.unwrap_or_else(|| self.get_max_region_stamp(blocks.start))
+    }
+
     /// Returns a bound for the stamps that the pages have in the region of `block`.
-    pub fn get_max_region_stamp(&self, block: u64) -> SequenceNumber {
+    fn get_max_region_stamp(&self, block: u64) -> SequenceNumber {
         let group = self.map.get_group(block / GROUP_BLOCKS);
         let region =
             group.and_then(|group| group.find_region(block / REGION_BLOCKS, self.devices, self.pins).ok());

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use voldrain_types::SequenceNumber;
+use voldrain_storage::LostVersions;
 
 use self::displacement::{Displacement, GroupFate};
 use self::snapshot_work::plan_snapshot_work;
@@ -62,7 +62,7 @@ pub struct Writeback {
     pub required_block_count: u64,
     /// What the checkpoint must add to the states of its replicas, by live map.
     pub deferred_changes: Vec<(MapId, Vec<DeferredChange>)>,
-    pub lost_snapshot_blocks: Vec<(MapId, Range<u64>, SequenceNumber)>,
+    pub lost_versions: Vec<(MapId, LostVersions)>,
 }
 
 impl Writeback {
@@ -95,7 +95,7 @@ impl Writeback {
             garbage_maps: FxHashMap::default(),
             required_block_count: 0,
             deferred_changes: Vec::new(),
-            lost_snapshot_blocks: Vec::new(),
+            lost_versions: Vec::new(),
         }
     }
 
@@ -210,10 +210,8 @@ impl Writeback {
             if displacement.has_snapshots() {
                 self.zeros_budget = self.zeros_budget.saturating_sub(cost);
             }
-            let lost_blocks = displacement.lost_blocks.into_iter();
-            self.lost_snapshot_blocks.extend(
-                lost_blocks.map(|blocks| (displacement.live_map, blocks, displacement.max_lost_stamp)),
-            );
+            self.lost_versions
+                .extend(displacement.losses.into_iter().map(|lost| (displacement.live_map, lost)));
         }
         Ok(context.tree.maps[&map].frozen_changes.find_changes(blocks).next().is_none())
     }

@@ -4,7 +4,7 @@
 //! not wait for those blocks, because no host can write them again. The size in the record is no safe
 //! limit by itself: the target may hear of a larger size, and write there, before this node does.
 
-use voldrain_storage::{ExtentContent, Record, ScanResult};
+use voldrain_storage::{ExtentContent, LostVersions, Record, ScanResult};
 
 /// Writes of earlier runs are within the first record of this run, which was read after they were logged.
 #[derive(Default)]
@@ -24,8 +24,11 @@ impl BlockLimit {
                 self.raise_to(last_written.map_or(0, |extent| extent.blocks.end));
             }
             Record::InstallOlderVersions { versions, .. } => {
-                let ranges =
-                    versions.extents.iter().map(|extent| &extent.blocks).chain(&versions.lost_blocks);
+                let ranges = versions
+                    .extents
+                    .iter()
+                    .map(|extent| &extent.blocks)
+                    .chain(versions.losses.iter().map(|lost| &lost.blocks));
                 ranges.for_each(|blocks| self.raise_to(blocks.end));
             }
             _ => {}
@@ -40,7 +43,7 @@ impl BlockLimit {
             }
             !extent.blocks.is_empty()
         });
-        result.older_versions.lost_blocks.retain_mut(|blocks| {
+        result.older_versions.losses.retain_mut(|LostVersions { blocks, .. }| {
             blocks.end = blocks.end.min(self.0);
             !blocks.is_empty()
         });

@@ -78,6 +78,8 @@ pub enum Safeguard {
     OlderVersions,
     /// A copy marks the blocks of which its source may lack an older version.
     LostVersions,
+    /// Such a mark covers only the stamps that the copy had to bring.
+    LostStamps,
     /// A repair that is ahead of the log marks the blocks whose versions a snapshot in between may need.
     RepairAheadOfSnapshot,
     /// A replica releases the snapshots that the source of a copy has released.

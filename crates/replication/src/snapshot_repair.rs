@@ -6,7 +6,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use voldrain_storage::{CopySource, ExtentContent, OlderVersions, Record, ReplicaState, ScanMode};
+use voldrain_storage::{
+    CopySource, ExtentContent, LostVersions, OlderVersions, Record, ReplicaState, ScanMode, StampRange,
+};
 use voldrain_types::{Backoff, ReplicaId, Role, SequenceNumber, Timestamp, VolumeRecord};
 
 use crate::context::Context;
@@ -153,11 +155,14 @@ impl SnapshotRepair {
             return self.failed_sources.push((source, blocks.end));
         };
         self.has_silent_source |= result.has_read_error;
-        let OlderVersions { extents, lost_blocks, .. } = result.older_versions;
+        let OlderVersions { extents, mut losses } = result.older_versions;
         let (corrupt_extents, extents): (Vec<_>, _) =
             extents.into_iter().partition(|extent| extent.content == ExtentContent::Corrupt);
-        let damaged_ranges = corrupt_extents.into_iter().map(|extent| extent.blocks).chain(lost_blocks);
-        let first_damaged = damaged_ranges.min_by_key(|damaged| damaged.start);
+        losses.extend(corrupt_extents.into_iter().map(|extent| LostVersions {
+            blocks: extent.blocks,
+            stamps: StampRange::new_single(extent.stamp),
+        }));
+        let first_damaged = losses.iter().map(|lost| lost.blocks.clone()).min_by_key(|damaged| damaged.start);
         let end = first_damaged.as_ref().map_or(result.next_block, |damaged| damaged.start);
         // The source may have applied a deletion that this log has yet to reach.
         let copy_source =
@@ -167,8 +172,8 @@ impl SnapshotRepair {
         // The intact versions of a damaged block help too, because two replicas may each lack another one.
         replica.submit_older_versions(
             context,
-            OlderVersions { extents, ..Default::default() },
-            blocks.start..end,
+            OlderVersions { extents, losses },
+            blocks.start..result.next_block,
         );
         tracing::debug!(replica = %replica.id, %source, ?blocks, ?first_damaged, "copied older versions");
         if end > blocks.start {

@@ -103,7 +103,9 @@ impl LogDamage {
             (_, Record::Install { .. } | Record::InstallOlderVersions { .. }) if recent.is_some() => {
                 Vec::new()
             }
-            (_, Record::InstallOlderVersions { versions, .. }) => {
+            (_, Record::InstallOlderVersions { mut versions, repaired_blocks }) => {
+                // The losses of a repair's source are not those of this replica.
+                versions.losses.retain(|_| repaired_blocks.is_empty());
                 vec![Record::InstallOlderVersions { versions, repaired_blocks: 0..0 }]
             }
             // The copy's progress assumes earlier copies, which the hole may have held.

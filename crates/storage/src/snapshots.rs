@@ -41,28 +41,66 @@ impl Entry {
     }
 }
 
+/// The stamps above `after`, up to and including `through`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StampRange {
+    pub after: SequenceNumber,
+    pub through: SequenceNumber,
+}
+
+impl StampRange {
+    pub const ALL: Self = Self::new_through(SequenceNumber(u64::MAX));
+
+    pub const fn new_through(through: SequenceNumber) -> Self {
+        Self { after: SequenceNumber(0), through }
+    }
+
+    pub fn new_single(stamp: SequenceNumber) -> Self {
+        Self { after: SequenceNumber(stamp.0.saturating_sub(1)), through: stamp }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.through <= self.after
+    }
+
+    pub fn intersect(self, other: Self) -> Self {
+        Self { after: self.after.max(other.after), through: self.through.min(other.through) }
+    }
+
+    /// Returns the smallest range that contains both. Neither may be empty.
+    pub fn join(self, other: Self) -> Self {
+        Self { after: self.after.min(other.after), through: self.through.max(other.through) }
+    }
+}
+
+/// Says that versions of `blocks` with `stamps` may be missing. A snapshot is intact there if it precedes those stamps, or
+/// includes a version that follows them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostVersions {
+    pub blocks: Range<u64>,
+    pub stamps: StampRange,
+}
+
 /// The retained versions of some blocks, apart from the latest ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OlderVersions {
     /// Sorted by their first block. They may overlap.
     pub extents: Vec<Extent>,
-    /// The blocks of which `extents` may lack a version.
-    pub lost_blocks: Vec<Range<u64>>,
-    /// No such version has a higher stamp. It is 0 without `lost_blocks`.
-    pub max_lost_stamp: SequenceNumber,
+    /// The versions that `extents` may lack.
+    pub losses: Vec<LostVersions>,
 }
 
 impl OlderVersions {
     pub fn is_empty(&self) -> bool {
-        self.extents.is_empty() && self.lost_blocks.is_empty()
+        self.extents.is_empty() && self.losses.is_empty()
     }
 
     /// Removes the blocks from `end` on.
     pub fn truncate_blocks(&mut self, end: u64) {
         self.extents.retain(|extent| extent.blocks.start < end);
         self.extents.iter_mut().for_each(|extent| extent.truncate_blocks(end));
-        self.lost_blocks.retain(|blocks| blocks.start < end);
-        self.lost_blocks.iter_mut().for_each(|blocks| blocks.end = blocks.end.min(end));
+        self.losses.retain(|lost| lost.blocks.start < end);
+        self.losses.iter_mut().for_each(|lost| lost.blocks.end = lost.blocks.end.min(end));
     }
 }
 

@@ -194,7 +194,8 @@ pub enum Record {
     /// Sets `ReplicaState::comparison_epoch`.
     SetComparisonEpoch(Option<Epoch>),
     /// Stores copied versions like `Install`, which it precedes, but says nothing about the latest version of a block.
-    /// `repaired_blocks` then have all their versions, and `versions.lost_blocks` may lack some.
+    /// The replica may then lack `versions.losses`. If `repaired_blocks` is not empty, `versions` has all other versions of
+    /// those blocks, so the replica lacks only those of `versions.losses` that it had lost too.
     #[serde(skip)]
     InstallOlderVersions { versions: OlderVersions, repaired_blocks: Range<u64> },
     /// Stops retaining the versions of a committed snapshot before its deletion is in the log. On a full disk, it passes the

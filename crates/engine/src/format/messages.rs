@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use prost::{Message, Oneof};
-use voldrain_types::SnapshotKind;
+use voldrain_storage::StampRange;
+use voldrain_types::{SequenceNumber, SnapshotKind};
 
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Span {
@@ -169,12 +170,33 @@ pub struct Install {
 pub struct InstallOlderVersions {
     #[prost(message, repeated, tag = "1")]
     pub extents: Vec<Extent>,
-    #[prost(message, repeated, tag = "2")]
-    pub lost_blocks: Vec<Span>,
     #[prost(message, required, tag = "3")]
     pub repaired_blocks: Span,
-    #[prost(uint64, tag = "4")]
-    pub max_lost_stamp: u64,
+    #[prost(message, repeated, tag = "5")]
+    pub losses: Vec<LostVersions>,
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct LostVersions {
+    #[prost(message, required, tag = "1")]
+    pub blocks: Span,
+    #[prost(uint64, tag = "2")]
+    pub after: u64,
+    #[prost(uint64, tag = "3")]
+    pub through: u64,
+}
+
+impl From<voldrain_storage::LostVersions> for LostVersions {
+    fn from(lost: voldrain_storage::LostVersions) -> Self {
+        Self { blocks: (&lost.blocks).into(), after: lost.stamps.after.0, through: lost.stamps.through.0 }
+    }
+}
+
+impl From<&LostVersions> for voldrain_storage::LostVersions {
+    fn from(lost: &LostVersions) -> Self {
+        let stamps = StampRange { after: SequenceNumber(lost.after), through: SequenceNumber(lost.through) };
+        Self { blocks: (&lost.blocks).into(), stamps }
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -302,15 +324,13 @@ pub struct Replica {
     pub snapshots: Vec<Snapshot>,
     #[prost(uint64, repeated, tag = "221")]
     pub released_snapshots: Vec<u64>,
-    #[prost(message, repeated, tag = "222")]
-    pub lost_snapshot_blocks: Vec<Span>,
     #[prost(message, optional, tag = "223")]
     pub fill_progress: Option<FillProgress>,
     /// `snapshots` is omitted, because it is that of the map's previous entry.
     #[prost(bool, tag = "224")]
     pub keeps_snapshots: bool,
-    #[prost(uint64, tag = "225")]
-    pub max_lost_snapshot_stamp: u64,
+    #[prost(message, repeated, tag = "226")]
+    pub lost_versions: Vec<LostVersions>,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]

@@ -86,6 +86,20 @@ impl BlockEntry {
     }
 }
 
+/// Fills `leaf` with `BlockEntry::UNREADABLE`. Bits 56 to 111 of each entry keep `max_stamp`, the bound of the lost
+/// stamps, because later writes to other blocks raise the bound of the whole leaf.
+pub fn fill_lost_leaf(leaf: &mut [u8], max_stamp: SequenceNumber) {
+    let bits =
+        u128::from_le_bytes(BlockEntry::UNREADABLE.encode()) | u128::from(max_stamp.min(MAX_STAMP).0) << 56;
+    leaf.as_chunks_mut().0.fill(bits.to_le_bytes());
+}
+
+/// Returns the bound in an entry that is `BlockEntry::UNREADABLE`, if it has one.
+pub fn read_max_lost_stamp(leaf: &[u8], index: usize) -> Option<SequenceNumber> {
+    let bits = u128::from_le_bytes(leaf.as_chunks::<BLOCK_ENTRY_BYTES>().0[index]);
+    Some(SequenceNumber((bits >> 56) as u64 & MAX_STAMP.0)).filter(|stamp| stamp.0 > 0)
+}
+
 pub fn list_block_entries(leaf: &[u8]) -> impl Iterator<Item = BlockEntry> {
     (0..BLOCK_SIZE / BLOCK_ENTRY_BYTES).map(|index| BlockEntry::read_from(leaf, index))
 }

@@ -43,8 +43,9 @@ impl ReplicaStore for Store {
 
     fn find_damaged_snapshot_blocks(&self, replica: ReplicaId, first_block: u64) -> Option<Range<u64>> {
         let snapshots = &self.context.replicas.get_replica(replica)?.snapshots;
-        let ranges = [&snapshots.lost_blocks, &snapshots.unreadable_blocks]
-            .map(|blocks| find_first_range(blocks, first_block));
+        let lost = snapshots.lost_versions.find_losses(first_block..u64::MAX).next();
+        let ranges =
+            [lost.map(|lost| lost.blocks), find_first_range(&snapshots.unreadable_blocks, first_block)];
         ranges.into_iter().flatten().min_by_key(|blocks| blocks.start)
     }
 

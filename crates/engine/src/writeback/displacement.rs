@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use voldrain_storage::find_retaining_snapshot;
+use voldrain_storage::{LostVersions, StampRange, find_retaining_snapshot};
 use voldrain_types::SequenceNumber;
 
 use crate::changes::{Change, Content, Precedence};
 use crate::context::Context;
 use crate::format::pages::{BlockContent, BlockEntry};
-use crate::format::{GROUP_BLOCKS, get_length, get_unit_blocks, push_range};
+use crate::format::{GROUP_BLOCKS, get_length, get_unit_blocks};
 use crate::map::{Group, GroupLookup, MapId};
 use crate::snapshot_changes::{Displaced, place_versions};
 use crate::tree::Tree;
@@ -31,9 +31,7 @@ pub struct Displacement {
     versions: Vec<Displaced>,
     /// Entries of a leaf, each with its block and the snapshot that retains it.
     entries: Vec<(u64, BlockEntry, SequenceNumber)>,
-    /// The blocks of which a snapshot may have lost its version, and a bound of the stamps of those versions.
-    pub lost_blocks: Vec<Range<u64>>,
-    pub max_lost_stamp: SequenceNumber,
+    pub losses: Vec<LostVersions>,
 }
 
 impl Displacement {
@@ -45,8 +43,7 @@ impl Displacement {
             snapshots: tree.maps[&live_map].frozen_snapshots.clone(),
             versions: Vec::new(),
             entries: Vec::new(),
-            lost_blocks: Vec::new(),
-            max_lost_stamp: SequenceNumber(1),
+            losses: Vec::new(),
         }
     }
 
@@ -105,10 +102,13 @@ impl Displacement {
         self.entries.push((block, entry, snapshot));
     }
 
-    pub fn add_lost_blocks(&mut self, blocks: Range<u64>, max_stamp: SequenceNumber) {
-        if self.has_snapshots() {
-            self.max_lost_stamp = self.max_lost_stamp.max(max_stamp);
-            push_range(&mut self.lost_blocks, blocks);
+    pub fn add_loss(&mut self, blocks: Range<u64>, stamps: StampRange) {
+        match self.losses.last_mut() {
+            Some(last) if (last.blocks.end, last.stamps) == (blocks.start, stamps) => {
+                last.blocks.end = blocks.end
+            }
+            _ if self.snapshots.is_empty() => {}
+            _ => self.losses.push(LostVersions { blocks, stamps }),
         }
     }
 

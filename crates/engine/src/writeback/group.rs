@@ -1,6 +1,7 @@
 //! Stores the new entry of a region in its group: in the catalog, or in a new group page.
 
 use bytes::Bytes;
+use voldrain_storage::StampRange;
 use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
 use super::displacement::Displacement;
@@ -46,7 +47,8 @@ pub fn store_region(
         let mut regions = group.list_regions(group_page.as_deref());
         for (region, entry) in get_unit_blocks(index, GROUP_REGIONS).zip(&mut regions) {
             if displacement.is_snapshot_map() && matches!(entry, Region::Unreadable { .. }) {
-                displacement.add_lost_blocks(get_unit_blocks(region, REGION_BLOCKS), entry.get_max_stamp());
+                let stamps = StampRange::new_through(entry.get_max_stamp());
+                displacement.add_loss(get_unit_blocks(region, REGION_BLOCKS), stamps);
                 *entry = Region::Zeros { stamp: SequenceNumber(0) };
             }
         }

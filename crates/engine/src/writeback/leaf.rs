@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use voldrain_disk_io::Buffer;
+use voldrain_storage::StampRange;
 use voldrain_types::{BLOCK_SIZE, SequenceNumber};
 
 use super::displacement::Displacement;
@@ -12,7 +13,8 @@ use crate::changes::{Change, Content, get_checksum};
 use crate::context::Context;
 use crate::format::checksum::compute_data_checksum;
 use crate::format::pages::{
-    BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region, Run, list_block_entries,
+    BlockContent, BlockEntry, LeafSummary, MAX_STAMP, Region, Run, fill_lost_leaf, list_block_entries,
+    read_max_lost_stamp,
 };
 use crate::format::{REGION_BLOCKS, get_length};
 use crate::map::MapId;
@@ -47,7 +49,7 @@ impl LeafBuilder {
                 (first_index..=last_index).for_each(|index| entry.write_to(&mut page, index.into()));
             }
             (Region::Leaf(_) | Region::Unreadable { .. }, None) => {
-                BlockEntry::UNREADABLE.fill_leaf(&mut page)
+                fill_lost_leaf(&mut page, old_entry.get_max_stamp())
             }
         }
         Self {
@@ -84,10 +86,23 @@ impl LeafBuilder {
             let old = BlockEntry::read_from(&self.page, index);
             let is_lost = old == BlockEntry::UNREADABLE;
             let is_kept = !change.replaces_stamp(old.stamp) || (is_lost && !replaces_lost_stamp);
-            if is_lost && (is_kept || destination.is_some()) {
-                // A change that does not replace the lost version is dropped.
-                let max_stamp = if is_kept { self.max_lost_stamp.max(stamp) } else { self.max_lost_stamp };
-                displacement.add_lost_blocks(block..block + 1, max_stamp);
+            if is_lost {
+                let max_stamp = read_max_lost_stamp(&self.page, index).unwrap_or(self.max_lost_stamp);
+                let through = match destination {
+                    // A change that does not replace the lost version is dropped.
+                    _ if is_kept => Some(max_stamp.max(stamp)),
+                    // A salvage's copy may be older than the version that it replaces.
+                    _ if stamp < max_stamp
+                        && change.is_conditional
+                        && change.covered_through >= MAX_STAMP =>
+                    {
+                        Some(max_stamp)
+                    }
+                    destination => destination.map(|snapshot| snapshot.min(max_stamp)),
+                };
+                if let Some(through) = through {
+                    displacement.add_loss(block..block + 1, StampRange::new_through(through));
+                }
             }
             if is_kept {
                 match kept_runs.last_mut() {

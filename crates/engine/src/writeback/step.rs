@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use voldrain_storage::StampRange;
 use voldrain_types::SequenceNumber;
 
 use super::displacement::{Displacement, GroupFate};
@@ -171,7 +172,7 @@ fn apply_to_region(
     } else {
         let mut leaf = LeafBuilder::new(context, step.map, old_entry, old_leaf);
         if may_be_lost && leaf.remove_lost_entries() {
-            displacement.add_lost_blocks(blocks.clone(), old_entry.get_max_stamp());
+            displacement.add_loss(blocks.clone(), StampRange::new_through(old_entry.get_max_stamp()));
         }
         while let Some(change) =
             context.tree.get_map_mut(step.map).frozen_changes.take_first_change(blocks.clone())

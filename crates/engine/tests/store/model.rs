@@ -91,7 +91,7 @@ impl ModelReplica {
         let blocks =
             list_tracked_blocks().map(|block| (block, find_version(&extents, block).unwrap())).collect();
         let older_extents = scan_older_versions(store, replica, select_changes_after(0));
-        assert_eq!(older_extents.lost_blocks, []);
+        assert_eq!(older_extents.losses, []);
         let older_versions = list_tracked_blocks().flat_map(|block| {
             find_versions(&older_extents.extents, block)
                 .into_iter()

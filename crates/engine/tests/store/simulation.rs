@@ -271,7 +271,7 @@ impl Simulation {
     fn assert_scanned_versions(&mut self, query: &Query, block: u64, result: &ScanResult) {
         let (found, older) =
             (find_version(&result.extents, block), find_versions(&result.older_versions.extents, block));
-        let is_lost = result.older_versions.lost_blocks.iter().any(|blocks| blocks.contains(&block));
+        let is_lost = result.older_versions.losses.iter().any(|lost| lost.blocks.contains(&block));
         if self.has_read_fault
             && (is_lost || found.iter().chain(&older).any(|version| version.1 == Value::Corrupt))
         {

@@ -230,8 +230,8 @@ fn corrupt_block_or_page_of_a_snapshot_reads_as_corrupt_until_it_is_repaired() {
         let mut store = try_open_with(&disk, build_config()).unwrap();
         assert_eq!(read_snapshot_block(&mut store, snapshot, 0), Value::Corrupt);
         assert_eq!(store.find_damaged_snapshot_blocks(REPLICA, 0), Some(0..[1, 256, GROUP_BLOCKS][index]));
-        let lost_blocks = scan_older_versions(&mut store, REPLICA, select_changes_after(0)).lost_blocks;
-        assert_eq!(lost_blocks.is_empty(), index == 0);
+        let losses = scan_older_versions(&mut store, REPLICA, select_changes_after(0)).losses;
+        assert_eq!(losses.is_empty(), index == 0);
         assert_eq!(store.find_lost_blocks(REPLICA, 0), None);
 
         repair_snapshot(&mut store);
@@ -277,10 +277,59 @@ fn scan_reports_lost_versions_only_if_it_starts_below_their_stamps() {
     write_checkpoint(&mut store);
     let mut store = reopen_after_power_loss(&disk, store);
     let count_lost_blocks = |after| {
-        let ranges = scan_older_versions(&mut store, REPLICA, select_changes_after(after)).lost_blocks;
-        ranges.into_iter().flatten().count()
+        let losses = scan_older_versions(&mut store, REPLICA, select_changes_after(after)).losses;
+        losses.into_iter().flat_map(|lost| lost.blocks).count()
     };
     assert_eq!([0, snapshot.0].map(count_lost_blocks), [256, 0]);
+}
+
+#[test]
+fn later_write_to_a_lost_leaf_does_not_raise_the_stamps_of_its_other_blocks() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    assert!(write_sequentially(&mut store, REPLICA, 1, 7));
+    let first_snapshot = create_snapshot(&mut store);
+    write_checkpoint(&mut store);
+    erase_block(&disk, &store.locate_block(REPLICA, 0).unwrap().leaf);
+    store.evict_caches();
+    commit_write(&mut store, REPLICA, 0, 8);
+    let second_snapshot = create_snapshot(&mut store);
+    write_checkpoint(&mut store);
+    commit_operation(&mut store, REPLICA, build_write(0, 256, 9));
+    for _ in 0..2 {
+        assert_eq!(
+            scan_older_versions(&mut store, REPLICA, select_changes_after(first_snapshot.0)).losses,
+            []
+        );
+        let values = [(first_snapshot, 0), (second_snapshot, 0), (second_snapshot, 1)]
+            .map(|(snapshot, block)| read_snapshot_block(&mut store, snapshot, block));
+        assert_eq!(values, [Value::Corrupt, Value::Pattern(8), Value::Corrupt]);
+        write_checkpoint(&mut store);
+        store = reopen_after_power_loss(&disk, store);
+    }
+}
+
+#[test]
+fn repair_from_a_damaged_source_leaves_only_the_stamps_that_both_have_lost() {
+    let (disk, mut store) = create_store_with(1, build_config());
+    let snapshots = [7, 8, 9].map(|pattern| {
+        commit_write(&mut store, REPLICA, 0, pattern);
+        create_snapshot(&mut store)
+    });
+    commit_write(&mut store, REPLICA, 0, 10);
+    let own_stamps = StampRange { after: snapshots[0], through: snapshots[2] };
+    for (stamps, repaired_blocks, expected) in [
+        (own_stamps, 0..0, [Value::Pattern(7), Value::Corrupt, Value::Corrupt]),
+        (StampRange::new_through(snapshots[1]), 0..1, [Value::Pattern(7), Value::Corrupt, Value::Pattern(9)]),
+        (StampRange::new_through(snapshots[0]), 0..1, [7, 8, 9].map(Value::Pattern)),
+    ] {
+        let versions =
+            OlderVersions { extents: Vec::new(), losses: vec![LostVersions { blocks: 0..1, stamps }] };
+        store.submit_record(REPLICA, Record::InstallOlderVersions { versions, repaired_blocks });
+        run_until_idle(&mut store);
+        store = reopen_after_power_loss(&disk, store);
+        assert_eq!(snapshots.map(|snapshot| read_snapshot_block(&mut store, snapshot, 0)), expected);
+    }
+    assert_eq!(store.find_damaged_snapshot_blocks(REPLICA, 0), None);
 }
 
 #[test]
@@ -294,7 +343,7 @@ fn unreadable_leaf_of_a_snapshot_fails_no_replica_and_is_replaced_only_after_its
     repair_snapshot(&mut store);
     assert_eq!(list_failed_replicas(&run_for(&mut store, &mut now, Duration::from_secs(60))), []);
     assert_eq!(store.find_damaged_snapshot_blocks(REPLICA, 0), Some(0..256));
-    assert_eq!(scan_older_versions(&mut store, REPLICA, select_changes_after(1)).lost_blocks, []);
+    assert_eq!(scan_older_versions(&mut store, REPLICA, select_changes_after(1)).losses, []);
     for _ in 0..2 {
         repair_snapshot(&mut store);
         finish_background_work(&mut store, &mut now);

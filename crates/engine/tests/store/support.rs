@@ -180,7 +180,7 @@ pub fn scan_older_versions(store: &mut Store, replica: ReplicaId, mode: ScanMode
     let mut versions = OlderVersions::default();
     for ScanResult { older_versions, .. } in list_scan_results(store, replica, mode) {
         versions.extents.extend(older_versions.extents);
-        versions.lost_blocks.extend(older_versions.lost_blocks);
+        versions.losses.extend(older_versions.losses);
     }
     versions
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use voldrain_storage::{Extent, ExtentContent, Gap, ScanMode, ScanResult};
+use voldrain_storage::{Extent, ExtentContent, Gap, LostVersions, ScanMode, ScanResult, StampRange};
 use voldrain_types::{Member, Position, ReplicaId, Role, SequenceNumber, VolumeRecord};
 
 use super::history::{CorruptWrite, SourceHistory};
@@ -123,7 +123,11 @@ impl PendingCopy {
                             .iter()
                             .any(|snapshot| (covered_through.next()..stamp).contains(snapshot))
                         {
-                            result.older_versions.lost_blocks.push(block..block + 1);
+                            let stamps = StampRange { after, through: SequenceNumber(stamp.0 - 1) };
+                            result
+                                .older_versions
+                                .losses
+                                .push(LostVersions { blocks: block..block + 1, stamps });
                         }
                         covered_through = SequenceNumber(stamp.0 - 1);
                     }

@@ -1,13 +1,14 @@
 //! How copies keep a replica's snapshots whole.
 //!
 //! The store places every version by its stamp, so the older versions of a copy need no order and no gap of their own.
-//! Where a copy may lack one, its blocks are marked as lost, and `SnapshotRepair` copies them again. So a fault of a
+//! Where a copy may lack one, the stamps that it may have are marked as lost, and `SnapshotRepair` copies them again. So a fault of a
 //! snapshot never delays redundancy or a host's read.
 
 use std::ops::Range;
 
 use voldrain_storage::{
-    Extent, ExtentContent, OlderVersions, Operation, Record, ReplicaState, ScanMode, ScanResult,
+    Extent, ExtentContent, LostVersions, OlderVersions, Operation, Record, ReplicaState, ScanMode,
+    ScanResult, StampRange,
 };
 use voldrain_types::{Position, SequenceNumber, Snapshot};
 
@@ -109,14 +110,12 @@ impl Replica {
         self.release_source_snapshots(context, source);
         let Some(state) = self.get_state(context) else { return };
         result.older_versions.truncate_blocks(result.next_block);
-        let OlderVersions { mut extents, mut lost_blocks, mut max_lost_stamp } =
-            std::mem::take(&mut result.older_versions);
+        let OlderVersions { mut extents, mut losses } = std::mem::take(&mut result.older_versions);
         let has_safeguard = |safeguard| context.config.has_safeguard(safeguard);
         extents.retain(|_| has_safeguard(Safeguard::OlderVersions));
-        // A repair of a complete replica needs no older version from its source.
-        let needs_versions = !state.gaps.is_empty() || state.delta_start.is_some();
-        if !needs_versions || !has_safeguard(Safeguard::LostVersions) {
-            (lost_blocks, max_lost_stamp) = Default::default();
+        losses.retain(|_| has_safeguard(Safeguard::LostVersions));
+        if !has_safeguard(Safeguard::LostStamps) {
+            losses.iter_mut().for_each(|lost| lost.stamps = StampRange::ALL);
         }
         // A block from beyond that snapshot replaces its version before the store knows that it must keep it.
         if let Some(next_snapshot) =
@@ -124,13 +123,13 @@ impl Replica {
             && has_safeguard(Safeguard::RepairAheadOfSnapshot)
         {
             let later_extents = result.extents.iter().filter(|extent| extent.stamp > *next_snapshot);
-            for extent in later_extents {
-                lost_blocks.push(extent.blocks.clone());
-                max_lost_stamp = max_lost_stamp.max(extent.stamp);
-            }
+            losses.extend(later_extents.map(|extent| LostVersions {
+                blocks: extent.blocks.clone(),
+                stamps: StampRange::new_through(extent.stamp),
+            }));
         }
         let extents = extents.into_iter().flat_map(split_corrupt_extent).collect();
-        self.submit_older_versions(context, OlderVersions { extents, lost_blocks, max_lost_stamp }, 0..0);
+        self.submit_older_versions(context, OlderVersions { extents, losses }, 0..0);
     }
 
     pub fn submit_older_versions(

@@ -57,15 +57,14 @@ pub(super) fn compare_snapshots(
     let ranges = older_versions.flat_map(|versions| {
         let extents = versions.extents.iter().filter(|extent| extent.content != ExtentContent::Zeros);
         // A lost range counts as one block, because it may cover any number of unwritten ones.
-        let lost_ranges = versions.lost_blocks.iter().map(|blocks| blocks.start..blocks.start + 1);
+        let lost_ranges = versions.losses.iter().map(|lost| lost.blocks.start..lost.blocks.start + 1);
         extents.map(|extent| extent.blocks.clone()).chain(lost_ranges)
     });
     let blocks = BTreeSet::from_iter(ranges.flat_map(|blocks| blocks.start..blocks.end.min(end)));
     let versions = Vec::from_iter(replies.iter().map(|reply| index_versions(reply, &blocks)));
     for block in blocks {
         let list_contents = |(reply, versions): (&&ScanReply, &BTreeMap<u64, Vec<&Extent>>)| {
-            let is_lost =
-                reply.result.older_versions.lost_blocks.iter().any(|blocks| blocks.contains(&block));
+            let is_lost = reply.result.older_versions.losses.iter().any(|lost| lost.blocks.contains(&block));
             let contents = Vec::from_iter(
                 snapshots.iter().map(|sequence| find_content(&versions[&block], block, *sequence)),
             );

@@ -232,11 +232,36 @@ fn replica_that_has_a_version_keeps_it_through_a_resync_from_one_that_has_lost_i
     check_snapshot_script(|world| resync_from_damaged_replicas(world, &[]));
 }
 
-/// Known issue: "A snapshot during a resync's gap spreads a lost map page".
 #[test]
-#[should_panic(expected = "a snapshot stays corrupt")]
 fn replica_keeps_its_version_although_a_later_snapshot_lies_in_its_gap() {
     check_snapshot_script(|world| resync_from_damaged_replicas(world, &["during"]));
+}
+
+#[test]
+fn snapshot_from_before_a_gap_stays_intact_although_every_source_has_lost_versions_of_the_gap() {
+    let script = |world: &mut World| {
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.create_snapshot("before")?;
+        make_node_2_stale(world)?;
+        write_blocks(world, 0..4)?;
+        world.create_snapshot("during")?;
+        for node in 0..2 {
+            let leaf = world.locate_block(node, 0).leaf;
+            corrupt_page(world, node, &leaf);
+        }
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.run_for(seconds(15))?;
+        world.start_node(2);
+        wait_for_role(world, 2, Role::InSync)?;
+        world.run_for(seconds(1))?;
+        world.compare_replica_contents()?;
+        world.delete_snapshot("during")?;
+        world.submit_verification();
+        world.wait_for_intact_snapshots()
+    };
+    check_snapshot_script(script);
+    let failure = run_script(create_snapshot_settings(0, Some(Safeguard::LostStamps)), script).unwrap_err();
+    assert!(failure.message.contains("a snapshot stays corrupt"), "{failure}");
 }
 
 #[test]

@@ -64,8 +64,17 @@ define_schema! {
 
     message OlderVersions for voldrain_storage::OlderVersions {
         1 => extents: Vec<Extent>,
-        2 => lost_blocks: Vec<BlockRange>,
-        3 => max_lost_stamp: u64,
+        4 => losses: Vec<LostVersions>,
+    }
+
+    message LostVersions for voldrain_storage::LostVersions {
+        1 => blocks: BlockRange,
+        2 => stamps: StampRange,
+    }
+
+    message StampRange for voldrain_storage::StampRange {
+        1 => after: u64,
+        2 => through: u64,
     }
 
     message Extent for voldrain_storage::Extent {
