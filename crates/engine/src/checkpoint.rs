@@ -343,7 +343,7 @@ impl Checkpointer {
                 next_phase = checkpoint.replicas.is_empty().then_some(Phase::Draining);
                 checkpoint.phase = Phase::SavingStates;
             }
-            Phase::Draining if context.devices.has_unwritten_blocks() => {
+            Phase::Draining if context.devices.count_unwritten_blocks() > 0 => {
                 context.devices.start_writes(get_max_depth(context));
             }
             Phase::Draining => {
@@ -386,7 +386,8 @@ impl Checkpointer {
     ) -> Option<Phase> {
         let Context { devices, tree, .. } = context;
         let mut reset_containers = devices.containers.list_damaged();
-        reset_containers.retain(|index| tree.maps.values().all(|map| !map.containers.contains(index)));
+        reset_containers
+            .retain(|index| tree.maps.list_maps(MapId(0)).all(|(_, map)| !map.containers.contains(index)));
         for index in &reset_containers {
             devices.allocator.set_extents(devices.containers.get_extents(*index), ExtentState::Absent);
         }

@@ -363,7 +363,7 @@ impl Devices {
         self.queued_writes.len()
     }
 
-    pub fn has_unwritten_blocks(&self) -> bool {
-        !self.unwritten.is_empty()
+    pub fn count_unwritten_blocks(&self) -> usize {
+        self.unwritten.len()
     }
 }

@@ -71,7 +71,7 @@ impl LeakCollector {
             Phase::Idle if self.is_requested && !devices.containers.has_damage() => {
                 self.is_requested = false;
                 allocator.set_marking(true);
-                for map in tree.maps.values() {
+                for (_, map) in tree.maps.list_maps(MapId(0)) {
                     let Owner::Replica(replica) = &map.owner else { continue };
                     let runs = replica.tail.iter().flat_map(|entry| &entry.runs);
                     runs.for_each(|run| allocator.mark_reachable(run.into()));
@@ -132,9 +132,9 @@ impl LeakCollector {
         let Context { tree, devices, .. } = context;
         for _ in 0..MAX_GROUPS_PER_CALL {
             let mut maps =
-                tree.maps.range(first_map..).filter(|(_, map)| !matches!(map.owner, Owner::Garbage));
+                tree.maps.list_maps(first_map).filter(|(_, map)| !matches!(map.owner, Owner::Garbage));
             let next = maps.find_map(|(id, map)| {
-                Some((*id, map.find_next_group(if *id == first_map { first_index } else { 0 })?))
+                Some((id, map.find_next_group(if id == first_map { first_index } else { 0 })?))
             });
             let Some((id, (index, group))) = next else {
                 self.phase = Phase::Marked;

@@ -33,6 +33,7 @@ mod log;
 mod lost_versions;
 mod map;
 mod map_id;
+mod map_table;
 pub mod migration;
 mod older_view;
 mod open;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use rangemap::RangeMap;
 use voldrain_types::SequenceNumber;
@@ -212,7 +213,9 @@ pub struct BlockMap {
     /// The replica's committed sequence number when changes were last frozen in this run.
     pub frozen_committed: SequenceNumber,
     /// The replica's retained snapshots at that time. A later deletion is not durable with the checkpoint.
-    pub frozen_snapshots: Vec<SequenceNumber>,
+    pub frozen_snapshots: Arc<[SequenceNumber]>,
+    /// Whether `plan_snapshot_work` has found no work for those snapshots, so that checkpoints need not visit their maps.
+    pub are_snapshot_maps_settled: bool,
     /// The maps of the replica's snapshots. A snapshot has none until it keeps a version.
     pub snapshot_maps: BTreeMap<SequenceNumber, SnapshotMap>,
     /// Those of them that may have frozen changes, so that a checkpoint need not visit the others.

@@ -470,9 +470,9 @@ fn load_replica(
 
 fn load_replicas(context: &mut Context, read_error: &mut Option<io::Error>) -> Result<(), StoreError> {
     let mut freed = Vec::new();
-    for (id, map) in &context.tree.maps {
+    for (id, map) in context.tree.maps.list_maps(MapId(0)) {
         if let Owner::Replica(stored) = &map.owner {
-            let replica = load_replica(&context.devices, *id, stored, &mut freed, read_error)?;
+            let replica = load_replica(&context.devices, id, stored, &mut freed, read_error)?;
             context.replicas.insert_replica(ReplicaId(stored.id), replica);
             context.replicas.update_replica(ReplicaId(stored.id), |_, generation_freed| {
                 generation_freed.append(&mut freed)

@@ -46,6 +46,8 @@ pub struct Replica {
     pub snapshot_repetition: SnapshotRepetition,
     /// Whether `state.snapshots` is the list of the last generation that was frozen.
     are_snapshots_frozen: bool,
+    /// False once `has_snapshot_work` has found no map of a deleted snapshot, until the snapshots change.
+    may_have_deleted_maps: bool,
     /// The replica's share of the current generation, if it has a record there.
     pub generation_bytes: Option<u64>,
 }
@@ -88,6 +90,7 @@ impl Replica {
             changes: ChangeMap::default(),
             snapshots: SnapshotChanges::default(),
             are_snapshots_frozen: false,
+            may_have_deleted_maps: true,
             generation_bytes: None,
         };
         replica.recount_tail_reservation();
@@ -130,12 +133,15 @@ impl Replica {
     }
 
     /// Whether checkpoints have work for the replica's snapshots although it gets no record: a deleted snapshot's map, or
-    /// deferred changes.
-    fn has_snapshot_work(&self, tree: &Tree) -> bool {
-        let (map, retained) = (&tree.maps[&self.map], self.snapshots.get_retained());
+    /// deferred changes. No writeback may be running, because it can still create the map of a deleted snapshot.
+    fn has_snapshot_work(&mut self, tree: &Tree) -> bool {
+        let retained = self.snapshots.get_retained();
+        let is_deleted = |snapshot: &SequenceNumber| retained.binary_search(snapshot).is_err();
+        self.may_have_deleted_maps =
+            self.may_have_deleted_maps && tree.maps[&self.map].snapshot_maps.keys().any(is_deleted);
         let has_changes = !self.changes.is_empty() || self.snapshots.list_changes().next().is_some();
         self.health == Health::Usable
-            && (map.snapshot_maps.keys().any(|snapshot| retained.binary_search(snapshot).is_err())
+            && (self.may_have_deleted_maps
                 || (has_changes && !retained.is_empty() && self.generation_bytes.is_none()))
     }
 
@@ -200,7 +206,7 @@ impl Replica {
             self.lost_blocks.extend(corrupt_blocks.into_iter().map(|block| block..block + 1));
         });
         if has_snapshot_change {
-            self.are_snapshots_frozen = false;
+            (self.are_snapshots_frozen, self.may_have_deleted_maps) = (false, true);
             self.snapshots.handle_state(&self.state, freed);
             if had_snapshots || !self.state.snapshots.is_empty() {
                 self.snapshot_repetition.handle_change();
@@ -322,9 +328,11 @@ impl Replicas {
     }
 
     /// See `Replica::has_snapshot_work`.
-    pub fn list_replicas_with_snapshot_work(&self, tree: &Tree) -> Vec<ReplicaId> {
-        let mut ids = self.list_ids();
-        ids.retain(|id| self.table[id].has_snapshot_work(tree));
+    pub fn list_replicas_with_snapshot_work(&mut self, tree: &Tree) -> Vec<ReplicaId> {
+        let ids =
+            self.table.iter_mut().filter_map(|(id, replica)| replica.has_snapshot_work(tree).then_some(*id));
+        let mut ids = Vec::from_iter(ids);
+        ids.sort_unstable();
         ids
     }
 
@@ -411,6 +419,7 @@ impl Replicas {
             Action::MarkLostRecords => replica.state.has_lost_records = true,
             Action::ImportState(state) => {
                 (replica.state, replica.are_snapshots_frozen) = ((**state).clone(), false);
+                replica.may_have_deleted_maps = true;
                 replica.snapshots.handle_state(state, &mut self.generation.freed);
             }
             Action::MarkDamaged(reason) => replica.damage = Some(reason.clone()),
@@ -424,7 +433,7 @@ impl Replicas {
         let Generation { changed_replicas, deleted_maps, freed, .. } = std::mem::take(&mut self.generation);
         tree.freed.extend(freed);
         for map in deleted_maps {
-            tree.get_map_mut(map).frozen_snapshots.clear();
+            tree.get_map_mut(map).frozen_snapshots = Default::default();
             tree.discard_snapshot_maps(map, |_, _| true);
             tree.set_owner(map, Owner::Garbage);
         }
@@ -436,7 +445,10 @@ impl Replicas {
             map.frozen_changes = std::mem::take(&mut replica.changes);
             map.changed_snapshot_maps.clear();
             map.frozen_committed = replica.state.committed.sequence;
-            map.frozen_snapshots = replica.snapshots.get_retained().to_vec();
+            if *map.frozen_snapshots != *replica.snapshots.get_retained() {
+                (map.frozen_snapshots, map.are_snapshot_maps_settled) =
+                    (replica.snapshots.get_retained().into(), false);
+            }
             replica.snapshot_repetition.end_generation(&replica.state);
             let (snapshot_changes, reserved_page_count) = replica.snapshots.take_changes(&replica.state);
             for (snapshot, changes) in snapshot_changes {

@@ -12,6 +12,7 @@ use crate::allocator::Allocator;
 use crate::format::messages::{CatalogChange, CatalogEntry, Empty, append_message};
 use crate::format::{Address, push_range};
 use crate::map::{BlockMap, Group, MapId, Owner};
+use crate::map_table::MapTable;
 use crate::relocation::RegionSet;
 
 /// The sweep writes this many bytes for each byte of changes, so a catalog file has at most 1.5 times the
@@ -28,7 +29,7 @@ enum SweepCursor {
 }
 
 pub struct Tree {
-    pub maps: BTreeMap<MapId, BlockMap>,
+    pub maps: MapTable,
     next_map: MapId,
     pub garbage: BTreeSet<MapId>,
     /// Addresses that the maps no longer refer to. The last checkpoint may, so they are free only after
@@ -55,14 +56,15 @@ impl Tree {
         for (live_map, sequence, id) in snapshot_maps {
             maps.entry(live_map).or_default().snapshot_maps.insert(sequence, id.into());
         }
+        let garbage =
+            maps.iter().filter(|(_, map)| matches!(map.owner, Owner::Garbage)).map(|(id, _)| *id).collect();
+        let next_map = MapId(maps.last_key_value().map_or(0, |(id, _)| id.0 + 1));
+        let mut table = MapTable::default();
+        maps.into_iter().for_each(|(id, map)| table.insert(id, map));
         Self {
-            next_map: MapId(maps.last_key_value().map_or(0, |(id, _)| id.0 + 1)),
-            garbage: maps
-                .iter()
-                .filter(|(_, map)| matches!(map.owner, Owner::Garbage))
-                .map(|(id, _)| *id)
-                .collect(),
-            maps,
+            next_map,
+            garbage,
+            maps: table,
             freed: Vec::new(),
             freed_regions: RegionSet::default(),
             entries: Vec::new(),
@@ -102,7 +104,9 @@ impl Tree {
         let id = self.maps[&live_map].snapshot_maps.get(&sequence).map(|map| map.id).unwrap_or_else(|| {
             let id = self.create_map();
             self.set_owner(id, Owner::Snapshot { live_map, sequence });
-            self.get_map_mut(live_map).snapshot_maps.insert(sequence, id.into());
+            let live = self.get_map_mut(live_map);
+            live.snapshot_maps.insert(sequence, id.into());
+            live.are_snapshot_maps_settled &= live.frozen_snapshots.last() == Some(&sequence);
             id
         });
         self.get_map_mut(live_map).changed_snapshot_maps.insert(sequence, id);
@@ -190,7 +194,7 @@ impl Tree {
 
     /// Hands `group`, which was part of the map `source`, to the map `garbage`, which is created if needed.
     pub fn discard_group(&mut self, source: MapId, garbage: &mut Option<MapId>, group: Group) {
-        let id = garbage.filter(|id| self.maps.contains_key(id)).unwrap_or_else(|| {
+        let id = garbage.filter(|id| self.maps.get(id).is_some()).unwrap_or_else(|| {
             let id = self.create_map();
             self.get_map_mut(id).containers = self.maps[&self.locate_map(source).0].containers.clone();
             self.set_owner(id, Owner::Garbage);
@@ -221,7 +225,7 @@ impl Tree {
     fn add_sweep_entry(&mut self, allocator: &Allocator) -> SweepCursor {
         match self.sweep_cursor {
             SweepCursor::Map(first_id) => {
-                let Some((&id, map)) = self.maps.range(first_id..).next() else {
+                let Some((id, map)) = self.maps.list_maps(first_id).next() else {
                     return SweepCursor::Extents(0);
                 };
                 if let Some(change) = map.describe_owner(&map.owner) {

@@ -35,6 +35,9 @@ use crate::replica::FrozenReplica;
 
 /// Bounds the time of one call of `advance`, in regions and ranges of groups.
 const MAX_UNITS_PER_CALL: usize = 16;
+/// A host's request waits for the call, and a unit that writes a leaf takes longest. So their limit rises from this count
+/// only with the depth, when writeback lags or no host uses the disk.
+const MIN_WRITING_UNITS_PER_CALL: usize = 4;
 /// What one checkpoint spends on the whole regions within the zeros of replicas with snapshots, in the units of
 /// `apply_next_unit`. It defers the others, because one discard or deleted snapshot can move a million leaves.
 const ZEROS_BUDGET: u64 = 32_768;
@@ -155,7 +158,11 @@ impl Writeback {
     /// about as many writes are queued.
     pub fn advance(&mut self, context: &mut Context, target_progress: f64, depth: usize) {
         self.required_block_count = 0;
+        let mut remaining_count = (depth / 2).max(MIN_WRITING_UNITS_PER_CALL);
         for _ in 0..MAX_UNITS_PER_CALL {
+            if remaining_count == 0 {
+                break;
+            }
             if context.devices.get_queued_write_count() >= depth {
                 return;
             }
@@ -171,7 +178,10 @@ impl Writeback {
                 }
             }
             let step_id = self.ready_steps[0];
-            match self.run_step(context, step_id) {
+            let unwritten_count = context.devices.count_unwritten_blocks();
+            let result = self.run_step(context, step_id);
+            remaining_count -= usize::from(context.devices.count_unwritten_blocks() > unwritten_count);
+            match result {
                 Ok(false) => continue,
                 Ok(true) => drop(self.steps.remove(&step_id)),
                 Err(WaitReason::Page(key)) => {

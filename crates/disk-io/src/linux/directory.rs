@@ -144,6 +144,8 @@ impl Directory for RealDirectory {
             has_writeback,
             spare_file: spare_file.map(parking_lot::Mutex::new),
             is_btrfs: self.is_btrfs,
+            is_tmpfs: self.is_tmpfs,
+            write_count: Default::default(),
         }))
     }
 

@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +22,10 @@ use crate::{ALIGNMENT, File};
 pub(super) const MAX_PART_COUNT: usize = 1024;
 /// btrfs frees the space of one `fallocate` call only once all of it is a hole.
 const BTRFS_ALLOCATION_BYTES: u64 = 1 << 20;
+/// tmpfs locks a file while it allocates its pages, which takes 0.3 ms for each MiB, and a write waits for that lock.
+const TMPFS_ALLOCATION_BYTES: u64 = 256 << 10;
+/// Without a pause between two calls, the second takes the lock again before a waiting write has woken up.
+const TMPFS_ALLOCATION_PAUSE: Duration = Duration::from_micros(20);
 
 #[derive(Debug)]
 pub(super) struct RealFile {
@@ -32,6 +38,9 @@ pub(super) struct RealFile {
     /// If `has_writeback`, a second open file for one durable write at a time while no other can be opened.
     pub spare_file: Option<Mutex<std::fs::File>>,
     pub is_btrfs: bool,
+    pub is_tmpfs: bool,
+    /// The running writes through `file`, to which an allocation on tmpfs gives way.
+    pub write_count: AtomicUsize,
 }
 
 /// Opens the file of `descriptor` again, for writing.
@@ -62,6 +71,13 @@ fn write_all_at(
 }
 
 impl RealFile {
+    fn count_write<T>(&self, write: impl FnOnce() -> T) -> T {
+        self.write_count.fetch_add(1, Ordering::Relaxed);
+        let result = write();
+        self.write_count.fetch_sub(1, Ordering::Relaxed);
+        result
+    }
+
     fn change_allocation(&self, flags: FallocateFlags, range: Range<u64>) -> rustix::io::Result<()> {
         if range.is_empty() {
             return Ok(());
@@ -104,7 +120,7 @@ impl File for RealFile {
     }
 
     fn write_at(&self, data: &[Bytes], offset: u64) -> io::Result<()> {
-        write_all_at(&self.file, data, offset, ReadWriteFlags::empty())
+        self.count_write(|| write_all_at(&self.file, data, offset, ReadWriteFlags::empty()))
             .map_err(add_context("write", self.path.display()))
     }
 
@@ -117,7 +133,7 @@ impl File for RealFile {
                 Ok(file) => write_through(&file),
                 Err(_) => write_through(&spare_file.lock()),
             },
-            None => write_through(&self.file),
+            None => self.count_write(|| write_through(&self.file)),
         };
         result.map_err(add_context("write", self.path.display()))
     }
@@ -127,12 +143,19 @@ impl File for RealFile {
     }
 
     fn allocate(&self, mut range: Range<u64>) -> io::Result<()> {
-        let unit_bytes = if self.is_btrfs { BTRFS_ALLOCATION_BYTES } else { u64::MAX };
+        let unit_bytes = match self {
+            Self { is_btrfs: true, .. } => BTRFS_ALLOCATION_BYTES,
+            Self { is_tmpfs: true, .. } => TMPFS_ALLOCATION_BYTES,
+            _ => u64::MAX,
+        };
         while !range.is_empty() {
             let end = range.end.min((range.start + 1).next_multiple_of(unit_bytes));
             self.change_allocation(FallocateFlags::empty(), range.start..end)
                 .map_err(add_context("allocate space in", self.path.display()))?;
             range.start = end;
+            if self.is_tmpfs && self.write_count.load(Ordering::Relaxed) > 0 {
+                std::thread::sleep(TMPFS_ALLOCATION_PAUSE);
+            }
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Moves the versions that a step of writeback displaces to the frozen changes of snapshot maps. No data is copied.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use voldrain_storage::{LostVersions, StampRange, find_retaining_snapshot};
 use voldrain_types::SequenceNumber;
@@ -27,7 +28,7 @@ pub struct Displacement {
     pub live_map: MapId,
     /// `None` for the live map.
     map_snapshot: Option<SequenceNumber>,
-    snapshots: Vec<SequenceNumber>,
+    snapshots: Arc<[SequenceNumber]>,
     versions: Vec<Displaced>,
     /// Entries of a leaf, each with its block and the snapshot that retains it.
     entries: Vec<(u64, BlockEntry, SequenceNumber)>,

@@ -14,11 +14,15 @@ const MAX_GROUP_REWRITE_COUNT: usize = 256;
 /// regions of old snapshot maps to pages.
 pub fn plan_snapshot_work(context: &mut Context, live_map: MapId) {
     let tree = &mut context.tree;
+    if tree.maps[&live_map].are_snapshot_maps_settled {
+        return;
+    }
     let retained = tree.maps[&live_map].frozen_snapshots.clone();
     tree.discard_snapshot_maps(live_map, |snapshot, map| {
         map.is_empty() || retained.first().is_none_or(|oldest| *oldest > snapshot)
     });
     let mut snapshot_maps = std::mem::take(&mut tree.get_map_mut(live_map).snapshot_maps);
+    let mut is_settled = true;
     for (&snapshot, SnapshotMap { id, has_few_pending_regions }) in &mut snapshot_maps {
         let mut changes = Vec::new();
         if retained.binary_search(&snapshot).is_err() {
@@ -33,6 +37,7 @@ pub fn plan_snapshot_work(context: &mut Context, live_map: MapId) {
             }));
             *has_few_pending_regions = changes.is_empty();
         }
+        is_settled &= changes.is_empty() && (*has_few_pending_regions || retained.last() == Some(&snapshot));
         if !changes.is_empty() {
             tree.get_map_mut(live_map).changed_snapshot_maps.insert(snapshot, *id);
             let frozen_changes = &mut tree.get_map_mut(*id).frozen_changes;
@@ -40,5 +45,6 @@ pub fn plan_snapshot_work(context: &mut Context, live_map: MapId) {
             changes.into_iter().for_each(|change| frozen_changes.insert_change(change, &mut Vec::new()));
         }
     }
-    tree.get_map_mut(live_map).snapshot_maps = snapshot_maps;
+    let live = tree.get_map_mut(live_map);
+    (live.snapshot_maps, live.are_snapshot_maps_settled) = (snapshot_maps, is_settled);
 }
