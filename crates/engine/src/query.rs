@@ -45,8 +45,10 @@ const MAX_RUNNING_SCANS: usize = 8;
 const MAX_DEFERRABLE_SCAN_BYTES: usize = 256 << 10;
 /// One deferrable scan starts in this time, however much other work uses the budget.
 const MAX_DEFERRABLE_SCAN_INTERVAL: Duration = Duration::from_millis(500);
-/// The largest read of a scan. A host's request can be queued behind it.
+/// The largest read of a scan while hosts use the disk. A host's request can be queued behind it.
 const MAX_SCAN_READ_BLOCKS: u64 = 64;
+/// The same on an idle disk. The data of a whole region then needs no copy.
+const MAX_IDLE_SCAN_READ_BLOCKS: u64 = 256;
 /// A query reads across a gap of this many blocks, which costs less than another request. Each first overwrite after a
 /// snapshot leaves such a gap.
 const MAX_GAP_BLOCKS: u64 = 4;
@@ -290,7 +292,11 @@ impl Query {
     }
 
     fn read_data(&mut self, devices: &mut Devices, id: u64, mut addresses: Vec<Address>) {
-        let max_block_count = if self.get_lane() == Lane::Paced { MAX_SCAN_READ_BLOCKS } else { u64::MAX };
+        let max_block_count = match self.get_lane() {
+            Lane::Paced if devices.io.disk.has_host_io(devices.io.now) => MAX_SCAN_READ_BLOCKS,
+            Lane::Paced => MAX_IDLE_SCAN_READ_BLOCKS,
+            _ => u64::MAX,
+        };
         addresses.sort_unstable();
         let mut runs: Vec<Range<Address>> = Vec::new();
         for address in addresses {

@@ -170,6 +170,10 @@ impl Volume {
     pub fn apply_assignment(&mut self, context: &mut Context, assignment: &Assignment) {
         let record = &assignment.record;
         self.cancel_scans_of_dropped_members(context, record);
+        if self.record.fill.is_some() || record.fill.is_some() {
+            // No host waits for the writes of a fill, which would otherwise throttle its own reads.
+            context.store.set_awaited(self.replica.id, record.fill.is_none());
+        }
         self.record = record.clone();
         self.replica.block_limit.raise_to(get_block_count(record));
         if let Some(member) = record.find_member(context.node) {
