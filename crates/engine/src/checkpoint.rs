@@ -37,8 +37,11 @@ const START_FRACTION: f64 = 0.5;
 const FINISH_FRACTION: f64 = 0.4;
 /// A checkpoint also starts once this many ranges wait to be freed, and reclaiming then pauses.
 pub const MAX_FREED_RANGES: usize = 16_384;
-/// Bounds the catalog entries and the freed ranges that one call handles.
+/// Bounds the catalog entries, the states and the freed ranges that one call handles, because a host's request waits for
+/// the call. The higher bound applies from a backlog of `HEAVY_BACKLOG_BYTES` in the log, which a checkpoint must keep up with.
+const MIN_ITEMS_PER_CALL: usize = 32;
 const MAX_ITEMS_PER_CALL: usize = 128;
+const HEAVY_BACKLOG_BYTES: u64 = 128 << 10;
 
 /// While snapshots have work, a checkpoint follows the last one after this part of the usual interval.
 const SNAPSHOT_WORK_DIVISOR: u32 = 10;
@@ -213,9 +216,10 @@ impl Checkpointer {
         pressure: Pressure,
         is_stopping: bool,
     ) {
+        let item_count = get_item_limit(context);
         let devices = &mut context.devices;
         self.released.extend(self.pinned.extract_if(.., |run| !devices.active_reads.has_overlap(run)));
-        let first_kept = self.released.len().saturating_sub(MAX_ITEMS_PER_CALL);
+        let first_kept = self.released.len().saturating_sub(item_count);
         if !self.released.is_empty() {
             for run in self.released.drain(first_kept..) {
                 if devices.active_reads.has_overlap(&run) {
@@ -291,7 +295,7 @@ impl Checkpointer {
         admission: &Admission,
         checkpoint: &mut Checkpoint,
     ) -> bool {
-        let mut next_phase = None;
+        let (mut next_phase, item_count) = (None, get_item_limit(context));
         match std::mem::replace(&mut checkpoint.phase, Phase::Draining) {
             Phase::AwaitingLog(writeback)
                 if context.log.get_durable_frame_end() >= checkpoint.durable_frame_end =>
@@ -320,24 +324,30 @@ impl Checkpointer {
                 context.devices.start_writes(depth);
                 context.has_more_work |= queued_count >= depth.request_count
                     && context.devices.get_queued_write_count() < depth.request_count;
-                context.tree.advance_sweep(&context.devices.allocator, MAX_ITEMS_PER_CALL);
+                context.tree.advance_sweep(&context.devices.allocator, item_count);
                 self.required_block_count = writeback.required_block_count;
                 next_phase = writeback.is_finished().then_some(Phase::SavingStates);
                 checkpoint.phase = Phase::WritingBack(writeback);
             }
             Phase::SavingStates => {
-                while let Some(replica) = checkpoint.replicas.pop_if(|replica| {
-                    let logged =
-                        replica.tail.iter().filter(|(_, source)| !matches!(source, DataSource::Bypassed(_)));
-                    let block_count = logged
-                        .map(|(entry, _)| entry.operation.get_data_length() / BLOCK_SIZE)
-                        .sum::<usize>() as u64;
-                    let has_space = block_count == 0 || context.devices.can_allocate(block_count);
-                    self.required_block_count = if has_space { 0 } else { block_count };
-                    has_space
-                }) {
+                let kept_count = checkpoint.replicas.len().saturating_sub(item_count);
+                while checkpoint.replicas.len() > kept_count
+                    && let Some(replica) = checkpoint.replicas.pop_if(|replica| {
+                        let logged = replica
+                            .tail
+                            .iter()
+                            .filter(|(_, source)| !matches!(source, DataSource::Bypassed(_)));
+                        let block_count = logged
+                            .map(|(entry, _)| entry.operation.get_data_length() / BLOCK_SIZE)
+                            .sum::<usize>() as u64;
+                        let has_space = block_count == 0 || context.devices.can_allocate(block_count);
+                        self.required_block_count = if has_space { 0 } else { block_count };
+                        has_space
+                    })
+                {
                     save_state(context, replica);
                 }
+                context.has_more_work |= kept_count > 0 && checkpoint.replicas.len() == kept_count;
                 context.devices.close_batches();
                 context.devices.start_writes(get_max_depth(context));
                 next_phase = checkpoint.replicas.is_empty().then_some(Phase::Draining);
@@ -384,6 +394,7 @@ impl Checkpointer {
         admission: &Admission,
         checkpoint: &mut Checkpoint,
     ) -> Option<Phase> {
+        let item_count = get_item_limit(context);
         let Context { devices, tree, .. } = context;
         let mut reset_containers = devices.containers.list_damaged();
         reset_containers
@@ -391,9 +402,9 @@ impl Checkpointer {
         for index in &reset_containers {
             devices.allocator.set_extents(devices.containers.get_extents(*index), ExtentState::Absent);
         }
-        let changes = std::iter::from_fn(|| devices.allocator.pop_change()).take(MAX_ITEMS_PER_CALL);
-        if changes.map(|change| tree.add_store_entry(change)).count() == MAX_ITEMS_PER_CALL
-            || !tree.advance_sweep(&devices.allocator, MAX_ITEMS_PER_CALL)
+        let changes = std::iter::from_fn(|| devices.allocator.pop_change()).take(item_count);
+        if changes.map(|change| tree.add_store_entry(change)).count() == item_count
+            || !tree.advance_sweep(&devices.allocator, item_count)
         {
             return None;
         }
@@ -479,6 +490,14 @@ impl Checkpointer {
         if let Some(Checkpoint { phase: Phase::WritingBack(writeback), .. }) = &mut self.running {
             writeback.handle_page(step_id, loaded, deferred_blocks);
         }
+    }
+}
+
+fn get_item_limit(context: &Context) -> usize {
+    if context.log.get_backlog_bytes() < HEAVY_BACKLOG_BYTES {
+        MIN_ITEMS_PER_CALL
+    } else {
+        MAX_ITEMS_PER_CALL
     }
 }
 
