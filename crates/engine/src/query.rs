@@ -251,6 +251,28 @@ fn select_for_scan(
     Ok(selection)
 }
 
+/// Returns the data of `block` if a read needs neither the disk nor a check. That spares the commonest read a `Query`.
+fn find_block_in_memory(
+    context: &Context,
+    admission: &Admission,
+    id: ReplicaId,
+    block: u64,
+) -> Option<Bytes> {
+    let replica = context.replicas.get_replica(id).filter(|replica| !replica.has_weak_checksums)?;
+    let (blocks, pins, devices) = (block..block + 1, Pins::default(), &context.devices);
+    let changes = replica.changes.find_changes(blocks.clone()).chain(admission.list_queued_changes(id));
+    match View::new(&context.tree.maps[&replica.map], changes, blocks, devices, &pins)
+        .find_blocks(block, None)
+        .0
+    {
+        Lookup::Found(_, Source::Memory(data)) => Some(data),
+        Lookup::Found(stamp, Source::Stored { checksum, .. }) => {
+            devices.cache.get_block(replica.map, block, stamp, checksum).cloned()
+        }
+        _ => None,
+    }
+}
+
 fn find_fetched_block(fetched: &BTreeMap<Address, Bytes>, address: Address) -> Option<&[u8]> {
     let (first_address, data) = fetched.range(..=address).next_back()?;
     data.get((address - first_address) as usize * BLOCK_SIZE..)?.get(..BLOCK_SIZE)
@@ -592,6 +614,17 @@ impl Queries {
         kind: QueryKind,
     ) {
         let Some(map) = context.replicas.get_replica(replica).map(|replica| replica.map) else { return };
+        if matches!(kind, QueryKind::Read)
+            && get_length(&blocks) == 1
+            && let Some(data) = find_block_in_memory(context, admission, replica, blocks.start)
+        {
+            self.cached_read_count += 1;
+            return context.events.push_back(StoreEvent::ReadFinished {
+                tag,
+                result: Ok(data),
+                weak_blocks: Vec::new(),
+            });
+        }
         let query = Query {
             tag,
             replica,
