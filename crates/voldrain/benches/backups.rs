@@ -1,6 +1,7 @@
-//! Times the import, export, backup and restore of one incompressible volume. docs/benchmarks.md has the results.
+//! Times the import, export, backup, restore, clone and revert of one incompressible volume. docs/benchmarks.md has the results.
 //!
-//! `VOLUME_MIB` is its size, and `TMPDIR` decides the medium. The repository is encrypted, and is a directory unless
+//! `VOLUME_MIB` is its size, `REPLICA_COUNT` is 3 by default, and `TMPDIR` decides the medium.
+//! The repository is encrypted, and is a directory unless
 //! `VOLDRAIN_SEAWEEDFS` is set. `S3_TLS` then selects HTTPS.
 
 #[allow(dead_code, reason = "the tests use the rest")]
@@ -76,6 +77,7 @@ async fn change_blocks(workspace: &Workspace, image: &File, size_mib: usize) -> 
 #[tokio::main]
 async fn main() {
     let size_mib: usize = std::env::var("VOLUME_MIB").map_or(4096, |text| text.parse().unwrap());
+    let replicas = format!("--replicas {}", std::env::var("REPLICA_COUNT").unwrap_or("3".into()));
     let workspace = Workspace::new().await;
     workspace.write_file("key", "5a".repeat(32));
     let (_server, options) = if std::env::var_os("VOLDRAIN_SEAWEEDFS").is_some() {
@@ -87,9 +89,11 @@ async fn main() {
     let key_option =
         format!("--node-setting repositories.r.key_file={}", workspace.get_path("key").display());
     workspace.run_ok(&format!("cluster up --dir cluster --nodes 3 {options} {key_option}")).await;
-    workspace.run_ok(&format!("create volume v --size {size_mib}MiB")).await;
+    workspace.run_ok(&format!("create volume v --size {size_mib}MiB {replicas}")).await;
     let image = File::create(workspace.get_path("image")).unwrap();
     (0..size_mib).for_each(|index| image.write_all_at(&generate_bytes(MIB), (index * MIB) as u64).unwrap());
+    // Its writeback would otherwise share the disk with the import.
+    image.sync_all().unwrap();
 
     time_command(&workspace, "import", size_mib, "import v image").await;
     time_command(&workspace, "export", size_mib, "export v exported").await;
@@ -112,10 +116,25 @@ async fn main() {
     .await;
     assert_exported(&workspace).await;
     workspace.run_ok("delete volume v --force").await;
-    time_command(&workspace, "restore", size_mib, &format!("create volume restored --from-backup {id}"))
-        .await;
+    time_command(
+        &workspace,
+        "restore",
+        size_mib,
+        &format!("create volume restored --from-backup {id} {replicas}"),
+    )
+    .await;
     workspace.run_ok("create snapshot s --volume restored").await;
     time_command(&workspace, "export of a snapshot", size_mib, "export restored@s exported").await;
+    assert_exported(&workspace).await;
+    let command = format!("create volume clone --from-snapshot restored@s {replicas}");
+    time_command(&workspace, "clone", size_mib, &command).await;
+    workspace.run_ok("export clone exported").await;
+    assert_exported(&workspace).await;
+    // One discard replaces every block, without the time and the space of a second import.
+    File::create(workspace.get_path("zeros")).unwrap().set_len((size_mib * MIB) as u64).unwrap();
+    workspace.run_ok("import restored zeros").await;
+    time_command(&workspace, "revert", size_mib, "revert restored --to s").await;
+    workspace.run_ok("export restored exported").await;
     assert_exported(&workspace).await;
 
     workspace.run_ok("create volume sparse --size 100GiB").await;
