@@ -69,12 +69,15 @@ pub enum VolumeSource {
     Volume(String),
     /// The `id` of a backup. The controller cannot read it, so the request must have its size and logical block size.
     Backup(String),
+    /// `VOLUME@NAME`, of which nothing is copied. The volume reads from that snapshot, and only an export can attach it.
+    SnapshotView(String),
 }
 
 impl std::fmt::Display for VolumeSource {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
             Self::Snapshot(reference) => write!(formatter, "snapshot {reference}"),
+            Self::SnapshotView(reference) => write!(formatter, "a view of snapshot {reference}"),
             Self::Volume(name) => write!(formatter, "volume {name}"),
             Self::Backup(id) => write!(formatter, "backup {id}"),
         }

@@ -167,10 +167,13 @@ pub trait ShardDriver {
                 return self.get_core().replicator.change_snapshots(now, request_id, volume, change);
             }
             ShardCommand::ListAllocation { request_id, volume, epoch, first_block } => {
-                let core = self.get_core();
-                let allocation = core.replicator.list_allocation(volume, epoch, first_block);
-                let answer = NodeMessage::AllocationListed { request_id, allocation };
-                return core.reporter.get_pending().command_results.push(answer);
+                return self.get_core().replicator.list_allocation(
+                    now,
+                    request_id,
+                    volume,
+                    epoch,
+                    first_block,
+                );
             }
             ShardCommand::Verify { request_id, volume, is_deferrable } => {
                 return self.get_core().replicator.start_verify(now, request_id, volume, is_deferrable);
@@ -288,6 +291,10 @@ fn handle_replicator_output(driver: &mut (impl ShardDriver + ?Sized), output: Ou
         Output::SnapshotsChanged { request_id, outcome } => {
             reporter.get_pending().command_results.push(NodeMessage::SnapshotsChanged { request_id, outcome })
         }
+        Output::AllocationListed { request_id, allocation } => reporter
+            .get_pending()
+            .command_results
+            .push(NodeMessage::AllocationListed { request_id, allocation }),
         Output::SnapshotRead { tag, result } => driver.handle_snapshot_read(tag, result),
         Output::FillRead { tag, volume, source, blocks } => {
             driver.read_fill_source(tag, volume, source, blocks)

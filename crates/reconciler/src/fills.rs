@@ -51,12 +51,13 @@ pub(crate) fn build_clone_source(parent: &Volume, snapshot: Uuid) -> CloneSource
         position: listed.map(Snapshot::get_position),
         size_bytes: listed.map_or(record.size_bytes, |listed| listed.size_bytes),
         members: record.members.iter().copied().filter(|member| member.is_full()).collect(),
+        is_view: false,
     }
 }
 
 /// Returns what `source` must become, if it is outdated. Its snapshot never changes once it is known.
 fn find_source_update(parent: &Volume, source: &CloneSource) -> Option<CloneSource> {
-    let mut current = build_clone_source(parent, source.snapshot);
+    let mut current = CloneSource { is_view: source.is_view, ..build_clone_source(parent, source.snapshot) };
     if source.position.is_some() {
         (current.position, current.size_bytes) = (source.position, source.size_bytes);
     }
@@ -90,7 +91,7 @@ pub(crate) fn find_fill_error(cluster: &ClusterState, volume: &Volume) -> Option
 
 pub(crate) fn build_fill_view(cluster: &ClusterState, volume: &Volume) -> Option<api::Fill> {
     let record = volume.get_record();
-    let fill = record.fill.as_ref()?;
+    let fill = record.fill.as_ref().filter(|_| record.bars_hosts())?;
     let progress = volume.observed.status.as_ref().and_then(|status| Some(status.fill.as_ref()?.progress));
     let next_block =
         progress.filter(|progress| progress.id == fill.id).map_or(0, |progress| progress.next_block);
@@ -101,7 +102,14 @@ pub(crate) fn build_fill_view(cluster: &ClusterState, volume: &Volume) -> Option
 }
 
 pub(crate) fn describe_fill(cluster: &ClusterState, volume: &Volume) -> Option<String> {
-    let (record, view) = (volume.get_record(), build_fill_view(cluster, volume)?);
+    let record = volume.get_record();
+    if record.is_view() {
+        return Some(match find_fill_error(cluster, volume) {
+            Some(error) => format!("it is a view of a snapshot, and {}; delete it", error.message),
+            None => "it is a view of a snapshot, for an export".to_owned(),
+        });
+    }
+    let view = build_fill_view(cluster, volume)?;
     let (subject, remedy) = match record.fill.as_ref()?.source {
         FillSource::Revert { .. } | FillSource::Cancelled => (
             "its revert",

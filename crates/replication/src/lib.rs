@@ -27,6 +27,7 @@ mod replicator;
 mod round_trips;
 mod snapshot_reader;
 mod snapshot_repair;
+mod snapshot_view;
 mod target;
 mod verify;
 mod volume;

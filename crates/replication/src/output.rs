@@ -84,6 +84,11 @@ pub enum Output {
         request_id: u64,
         outcome: voldrain_types::SnapshotOutcome,
     },
+    /// Answers `Replicator::list_allocation`.
+    AllocationListed {
+        request_id: u64,
+        allocation: Option<voldrain_types::Allocation>,
+    },
     /// Answers `Replicator::read_snapshot`.
     SnapshotRead {
         tag: u64,

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use voldrain_storage::{ExtentContent, ScanMode, SnapshotData, SnapshotReadError};
-use voldrain_types::{Epoch, Member, NodeId, Position, ReplicaId, Role, VolumeId};
+use voldrain_storage::{Extent, ExtentContent, ScanMode, SnapshotData, SnapshotReadError};
+use voldrain_types::{BLOCK_SIZE, Epoch, Member, NodeId, Position, ReplicaId, Role, VolumeId};
 
 use crate::LinkClass;
 use crate::context::Context;
@@ -30,6 +30,24 @@ pub(crate) fn list_sources(members: &[Member]) -> Vec<Source> {
         replica: member.replica,
         is_in_sync: member.role == Role::InSync,
     }))
+}
+
+/// Whether `data` is a prefix of `blocks` that has only zeros and whole data, or omitted data if `omits_data`.
+pub(crate) fn is_valid_prefix(data: &SnapshotData, blocks: &Range<u64>, omits_data: bool) -> bool {
+    let end = data.extents.iter().try_fold(blocks.start, |end, Extent { blocks, content, .. }| {
+        let block_count =
+            blocks.end.checked_sub(blocks.start).filter(|count| *count > 0 && blocks.start >= end)?;
+        let is_whole = match content {
+            ExtentContent::Omitted => omits_data,
+            ExtentContent::Data(data) if !omits_data => {
+                block_count.checked_mul(BLOCK_SIZE as u64) == Some(data.len() as u64)
+            }
+            content => *content == ExtentContent::Zeros,
+        };
+        is_whole.then_some(blocks.end)
+    });
+    end.is_some_and(|end| end <= data.next_block)
+        && (blocks.start + 1..=blocks.end).contains(&data.next_block)
 }
 
 /// A scan of one snapshot, and the replicas that may serve it.

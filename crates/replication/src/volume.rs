@@ -18,6 +18,7 @@ use crate::message::{Revocation, ScanReply};
 use crate::replica::Replica;
 use crate::snapshot_reader::SnapshotReader;
 use crate::snapshot_repair::SnapshotRepair;
+use crate::snapshot_view::SnapshotView;
 use crate::target::{Target, TargetEnv};
 use crate::verify::{Verification, get_block_count};
 use crate::{LinkClass, LinkKey, Output, Reply, Safeguard};
@@ -30,6 +31,8 @@ pub(crate) struct Volume {
     pub snapshot_repair: SnapshotRepair,
     /// The reads of `Replicator::read_snapshot`.
     pub snapshot_reader: SnapshotReader,
+    /// It exists from the first request for a view on.
+    view: Option<Box<SnapshotView>>,
     /// The blocks that the store has lost, from this one on, are not queued for repair yet.
     pub next_lost_block: Option<u64>,
     /// For a replica whose disk arrives later. It exceeds the epoch of an unconfirmed record.
@@ -68,6 +71,7 @@ impl Volume {
             conversion: Conversion::default(),
             snapshot_repair: SnapshotRepair::default(),
             snapshot_reader: SnapshotReader::default(),
+            view: None,
             next_lost_block: Some(0),
             target: None,
             handoff_deadline: None,
@@ -152,6 +156,7 @@ impl Volume {
         self.target.is_some()
             || self.replica.has_pending_replies()
             || self.history_check.is_some()
+            || self.view.as_ref().is_some_and(|view| view.has_delayed_requests())
             || self.conversion.has_timeouts(&self.record)
             || self.snapshot_repair.has_work()
     }
@@ -260,6 +265,7 @@ impl Volume {
                 .outputs
                 .push_back(Output::SnapshotRead { tag, result: Err(SnapshotReadError::Unavailable) });
         }
+        self.view.take().into_iter().for_each(|view| view.fail_requests(context));
         let volume = self.record.id;
         for (_, (_, resource, charge)) in context.reads.extract_if(|_, (reader, ..)| *reader == volume) {
             context.credits.release(resource, charge, None);
@@ -272,11 +278,33 @@ impl Volume {
 
     pub fn handle_host_request(&mut self, context: &mut Context, request: HostRequest) {
         // A target that awaits its handoff follows an older record, which may lack the fill.
-        if self.path_state == (PathState::Optimized { epoch: request.epoch }) && self.record.fill.is_none() {
-            self.with_target(context, |target, env| target.handle_host_request(env, request));
-        } else {
+        if self.path_state != (PathState::Optimized { epoch: request.epoch }) || self.record.bars_hosts() {
             context.respond_to_host(request.tag, Err(HostError::Inaccessible));
+        } else if self.record.is_view() {
+            self.view.get_or_insert_default().handle_host_request(context, &self.record, request);
+        } else {
+            self.with_target(context, |target, env| target.handle_host_request(env, request));
         }
+    }
+
+    pub fn list_allocation(
+        &mut self,
+        context: &mut Context,
+        request_id: u64,
+        epoch: Epoch,
+        first_block: u64,
+    ) {
+        if self.record.is_view() {
+            return self.view.get_or_insert_default().list_allocation(
+                context,
+                &self.record,
+                request_id,
+                first_block,
+            );
+        }
+        let allocation =
+            self.with_target(context, |target, env| target.list_allocation(env, epoch, first_block));
+        context.outputs.push_back(Output::AllocationListed { request_id, allocation: allocation.flatten() });
     }
 
     pub fn start_verification(
@@ -321,6 +349,9 @@ impl Volume {
             return context
                 .outputs
                 .extend(finished.map(|(tag, result)| Output::SnapshotRead { tag, result }));
+        }
+        if let Some(view) = self.view.as_mut().filter(|view| view.has_scan(tag)) {
+            return view.handle_reply(context, &self.record, tag, reply);
         }
         if self.get_target().is_some_and(|target| target.has_fill_scan(tag)) {
             self.with_target(context, |target, env| target.handle_fill_reply(env, tag, reply));
@@ -496,9 +527,11 @@ impl Volume {
             self.remove_target(context);
         }
         self.replica.report_progress(context);
+        self.view.iter_mut().for_each(|view| view.handle_tick(context, &self.record));
         let is_converting = self.conversion.handle_tick(&self.record);
         self.with_target(context, Target::handle_tick).unwrap_or(false)
             || is_converting
+            || self.view.as_ref().is_some_and(|view| view.has_delayed_requests())
             || self.snapshot_repair.has_work()
             || self.replica.has_pending_replies()
             || self.handoff_deadline.is_some()

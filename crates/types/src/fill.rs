@@ -4,7 +4,7 @@ use uuid::Uuid;
 
 use crate::{Member, Position, VolumeId};
 
-/// While a volume's record has a fill, its target serves no host.
+/// While a volume's record has a fill, its target serves no host, unless the volume is a view.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fill {
     /// Above that of every earlier fill of the volume.
@@ -34,6 +34,8 @@ pub struct CloneSource {
     pub size_bytes: u64,
     /// The full members of `volume`.
     pub members: Vec<Member>,
+    /// The clone is a *view*: it is never filled, and its host reads the snapshot from those members.
+    pub is_view: bool,
 }
 
 /// A log entry, and the latest such entry in a replica's state. It lets the next target resume the fill, and keeps an

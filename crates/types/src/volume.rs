@@ -216,6 +216,16 @@ impl VolumeRecord {
         }
     }
 
+    /// See `CloneSource::is_view`.
+    pub fn is_view(&self) -> bool {
+        self.get_clone_source().is_some_and(|source| source.is_view)
+    }
+
+    /// Whether hosts must wait for the end of a fill.
+    pub fn bars_hosts(&self) -> bool {
+        self.fill.is_some() && !self.is_view()
+    }
+
     /// Whether an unfinished clone or revert reads the snapshot.
     pub fn is_snapshot_pinned(&self, snapshot: Uuid) -> bool {
         self.snapshot_use.pinned_snapshots.contains(&snapshot)

@@ -56,7 +56,7 @@ impl ControllerService {
         match source {
             VolumeSource::Snapshot(snapshot_id) => Ok(self.get_snapshot(snapshot_id).await?.size_bytes),
             VolumeSource::Volume(volume_id) => Ok(self.get_volume(volume_id).await?.size_bytes),
-            VolumeSource::Backup(_) => unreachable!("CSI has no such source"),
+            VolumeSource::Backup(_) | VolumeSource::SnapshotView(_) => unreachable!("CSI has no such source"),
         }
     }
 

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
 use voldrain_api::limits::check_limit;
-use voldrain_api::{ApiError, ApplyRequest, ApplyResult, ErrorKind, UpdateScope, VolumeSpec, limits};
+use voldrain_api::{
+    ApiError, ApplyRequest, ApplyResult, ErrorKind, TransferKind, UpdateScope, VolumeSource, VolumeSpec,
+    limits,
+};
 use voldrain_types::{
     Attachment, BLOCK_SIZE, Epoch, Feature, Lifecycle, MemberKind, MembershipVersion, NodeId, Role, VolumeId,
     VolumeRecord,
@@ -178,9 +181,14 @@ fn plan_step<'a>(
     let existing = cluster.index.volume_names.get(&spec.name).copied();
     check_schedules(cluster, existing, &spec.schedules)?;
     existing.map_or(Ok(()), |id| check_update_scope(cluster, id, spec))?;
+    let is_view = matches!(spec.source, Some(VolumeSource::SnapshotView(_)))
+        || existing.is_some_and(|id| cluster.volumes[&id].get_record().is_view());
     let mut host_count = existing.map_or(0, |id| cluster.volumes[&id].get_record().attachments.len());
     for nqn in BTreeSet::from_iter(&spec.hosts) {
         validate_host_nqn(nqn)?;
+        if is_view && TransferKind::from_host_nqn(nqn) != Some(TransferKind::Export) {
+            return reject_argument("it is a view of a snapshot, which only an export can attach".into());
+        }
         if existing.is_none_or(|id| !is_attached(cluster, id, nqn)) {
             host_count += 1;
             let attached_count =
@@ -208,6 +216,8 @@ fn plan_update(
     let record = cluster.volumes[&id].stored.record.clone();
     if cluster.volumes[&id].stored.is_kept_for_snapshots && !spec.hosts.is_empty() {
         return Err(ApiError::new(ErrorKind::Conflict, "it is deleted, and remains only for its snapshots"));
+    } else if record.is_view() && spec.size.0 > record.size_bytes {
+        return reject_argument("it is a view of a snapshot, and cannot grow".into());
     }
     let listed_count = Some(spec.replica_nodes.len() as u8).filter(|&count| count > 0);
     let fixed_fields = [

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use voldrain_api::{self as api, ApiError, ErrorKind, VolumeSource, VolumeSpec, split_snapshot_reference};
-use voldrain_types::{Fill, FillSource, VolumeId};
+use voldrain_types::{CloneSource, Fill, FillSource, VolumeId};
 
 use super::apply::apply_volumes;
 use super::guards::check_volume_confirmed;
@@ -73,7 +73,7 @@ fn resolve_source(
         return Ok(None);
     }
     let (parent, snapshot) = match source {
-        VolumeSource::Snapshot(reference) => {
+        VolumeSource::Snapshot(reference) | VolumeSource::SnapshotView(reference) => {
             let (parent, name) = split_snapshot_reference(reference).or_else(reject_argument)?;
             (parent, Some(name))
         }
@@ -87,6 +87,11 @@ fn resolve_source(
     };
     check_volume_confirmed(cluster, parent)?;
     let id = find_snapshot_volume(cluster, parent)?;
+    if cluster.volumes[&id].get_record().is_view() {
+        return reject_conflict(format!(
+            "volume {parent} is a view of a snapshot; clone that snapshot instead"
+        ));
+    }
     let snapshot = match snapshot {
         Some(name) => snapshots.find_source_snapshot(cluster, &cluster.volumes[&id], name)?.uuid,
         None if cluster.volumes[&id].stored.is_kept_for_snapshots => {
@@ -108,7 +113,10 @@ fn resolve_source(
     if *spec.logical_block_size.get_or_insert(block_size) != block_size {
         return reject_argument(format!("logical_block_size must be {block_size}, like that of {source}"));
     }
-    Ok(Some(FillSource::Clone(clone)))
+    Ok(Some(FillSource::Clone(CloneSource {
+        is_view: matches!(source, VolumeSource::SnapshotView(_)),
+        ..clone
+    })))
 }
 
 fn start_fill(cluster: &mut ClusterState, id: VolumeId, source: FillSource) {

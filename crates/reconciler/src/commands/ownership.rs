@@ -30,7 +30,7 @@ pub fn check_ownership(cluster: &ClusterState, actor: &str, command: &Command) -
         Command::Apply(request) => request.volumes.iter().try_for_each(|spec| {
             api::check_owner(actor, spec.owner.as_deref(), &format!("volume {}", quote_text(&spec.name)))?;
             let parent = match &spec.source {
-                Some(VolumeSource::Snapshot(reference)) => {
+                Some(VolumeSource::Snapshot(reference) | VolumeSource::SnapshotView(reference)) => {
                     api::split_snapshot_reference(reference).ok().map(|(volume, _)| volume)
                 }
                 Some(VolumeSource::Volume(volume)) => Some(volume.as_str()),

@@ -64,13 +64,13 @@ impl Reconciler {
             }
             Condition::VolumeServing { volume } => {
                 let volume = &cluster.volumes[&find_volume(cluster, volume)?];
-                let is_waiting = !is_volume_serving(cluster, volume) || volume.get_record().fill.is_some();
+                let is_waiting = !is_volume_serving(cluster, volume) || volume.get_record().bars_hosts();
                 build_result(u64::from(is_waiting), std::iter::once_with(|| explain_wait(cluster, volume)))
             }
             Condition::VolumeFilled { volume } => {
                 let volume = &cluster.volumes[&find_volume(cluster, volume)?];
                 check_fill_possible(cluster, volume)?;
-                let is_waiting = volume.get_record().fill.is_some() || !is_volume_serving(cluster, volume);
+                let is_waiting = volume.get_record().bars_hosts() || !is_volume_serving(cluster, volume);
                 build_result(u64::from(is_waiting), std::iter::once_with(|| explain_wait(cluster, volume)))
             }
             Condition::VolumeMoved { volume, node } => {

@@ -48,7 +48,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             return false;
         }
         if let Request::Scan { scan, .. } = request
-            && matches!(scan.mode, ScanMode::Snapshot { .. })
+            && matches!(scan.mode, ScanMode::Snapshot { .. } | ScanMode::SnapshotRanges { .. })
             && record.snapshot_use.clone_nodes.contains(&source)
         {
             return true;

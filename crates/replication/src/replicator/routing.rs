@@ -44,16 +44,22 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.context.outputs.extend(outcome.map(|outcome| Output::SnapshotsChanged { request_id, outcome }));
     }
 
-    /// See `Target::list_allocation`.
+    /// Lists the ranges that may have data. `Output::AllocationListed` follows.
     pub fn list_allocation(
         &mut self,
-        volume: VolumeId,
+        now: Timestamp,
+        request_id: u64,
+        id: VolumeId,
         epoch: voldrain_types::Epoch,
         first_block: u64,
-    ) -> Option<voldrain_types::Allocation> {
-        let mut allocation = None;
-        self.with_target(volume, |target, env| allocation = target.list_allocation(env, epoch, first_block));
-        allocation
+    ) {
+        self.context.now = now;
+        let result = self.with_volume(id, |volume, context| {
+            volume.list_allocation(context, request_id, epoch, first_block)
+        });
+        if result.is_none() {
+            self.context.outputs.push_back(Output::AllocationListed { request_id, allocation: None });
+        }
     }
 
     /// Compares the in-sync replicas of a volume whose target is here. `Output::VerifyFinished` follows.

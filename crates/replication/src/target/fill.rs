@@ -19,7 +19,7 @@ use super::{Target, TargetEnv};
 use crate::context::{Context, FILL_TAGS, FillWrites};
 use crate::flow::Class;
 use crate::message::{LogSummary, ScanReply};
-use crate::snapshot_reader::{SnapshotReader, SnapshotScan, list_sources};
+use crate::snapshot_reader::{SnapshotReader, SnapshotScan, is_valid_prefix, list_sources};
 use crate::{Output, Safeguard};
 
 const FILL_HOST: HostId = HostId(u32::MAX);
@@ -88,21 +88,6 @@ fn list_writes(extents: &[Extent]) -> Vec<(Range<u64>, Option<Bytes>)> {
         }
     }
     writes
-}
-
-/// Whether `data` is a prefix of `blocks` that has only zeros and whole data.
-fn is_valid_prefix(data: &SnapshotData, blocks: &Range<u64>) -> bool {
-    let end = data.extents.iter().try_fold(blocks.start, |end, Extent { blocks, content, .. }| {
-        let block_count =
-            blocks.end.checked_sub(blocks.start).filter(|count| *count > 0 && blocks.start >= end)?;
-        let is_whole = match content {
-            ExtentContent::Data(data) => block_count.checked_mul(BLOCK_BYTES) == Some(data.len() as u64),
-            content => *content == ExtentContent::Zeros,
-        };
-        is_whole.then_some(blocks.end)
-    });
-    end.is_some_and(|end| end <= data.next_block)
-        && (blocks.start + 1..=blocks.end).contains(&data.next_block)
 }
 
 fn convert_error(error: SnapshotReadError) -> FillError {
@@ -212,7 +197,11 @@ impl Target {
         {
             self.stop_fill(env);
         }
-        let Some((fill, start)) = self.record.fill.as_ref().zip(self.get_committed()) else { return };
+        let Some((fill, start)) =
+            self.record.fill.as_ref().filter(|_| !self.record.is_view()).zip(self.get_committed())
+        else {
+            return;
+        };
         let (id, end_block, now) = (fill.id, self.get_fill_end(&fill.source), env.context.now);
         let mut filler = self.filler.take().unwrap_or_else(|| {
             let committed = self.log.fill_progress;
@@ -326,7 +315,7 @@ impl Target {
         let Some(blocks) = filler.reads.remove(&token).filter(|_| filler.id == fill.id) else { return };
         let data = match result {
             _ if !is_open => return filler.add_unread_range(blocks),
-            Ok(data) if is_valid_prefix(&data, &blocks) => data,
+            Ok(data) if is_valid_prefix(&data, &blocks, false) => data,
             Ok(_) => {
                 let message = format!("the source returned an invalid answer for the blocks {blocks:?}");
                 return filler.record_error(now, blocks, FillError { message, is_final: true });

@@ -175,7 +175,7 @@ impl Target {
 
     pub fn get_path_state(&self) -> PathState {
         match self.get_unfilled_path_state() {
-            PathState::Optimized { .. } if self.record.fill.is_some() => PathState::Inaccessible,
+            PathState::Optimized { .. } if self.record.bars_hosts() => PathState::Inaccessible,
             state => state,
         }
     }

@@ -17,9 +17,8 @@ use voldrain_types::{BLOCK_SIZE, BackupId};
 
 use super::export_file::{ExportFile, Source};
 use super::segments::{Segment, split_chunk};
-use super::session::{SERVING_WAIT, Session, Summary};
+use super::session::{Session, Summary};
 use super::{CHUNK_BYTES, MAX_CONCURRENT_CHUNKS};
-use crate::fill::wait_for_fills;
 use crate::output::print_message;
 use crate::progress::Progress;
 
@@ -47,7 +46,8 @@ pub async fn export_source(client: &Client, reference: &str, path: &Path) -> Res
     }
 }
 
-/// Hosts cannot read a snapshot, so it is cloned. An interrupted export leaves the clone, from which it resumes.
+/// Hosts cannot read a snapshot, so it gets a volume that is a view of it. An interrupted export leaves the view, from which
+/// it resumes.
 async fn export_snapshot(client: &Client, volume: &str, name: &str, path: &Path) -> Result<Summary> {
     let (started_at, query) =
         (Instant::now(), SnapshotQuery { volume: Some(volume.to_owned()), ..Default::default() });
@@ -56,25 +56,22 @@ async fn export_snapshot(client: &Client, volume: &str, name: &str, path: &Path)
     let file = open_destination(path, snapshot.size_bytes)?;
     let spec = VolumeSpec {
         name: format!("export-{}", snapshot.uuid),
-        source: Some(VolumeSource::Snapshot(format!("{}@{}", snapshot.volume_uuid, snapshot.uuid))),
+        source: Some(VolumeSource::SnapshotView(format!("{}@{}", snapshot.volume_uuid, snapshot.uuid))),
         replicas: Some(client.get_volume(volume).await?.replica_count),
         ..VolumeSpec::default()
     };
-    let clone =
-        client.create_volume(&spec).await.context("cannot create a temporary clone of the snapshot")?;
-    let result = tokio::select! {
-        result = wait_for_fills(client, &SERVING_WAIT, [spec.name.clone()]) => result,
-        _ = tokio::signal::ctrl_c() => Err(crate::Incomplete("interrupted".into()).into()),
-    };
-    let result = match result {
-        Ok(()) => export_volume(client, &clone, file, path).await,
-        Err(error) => Err(error),
-    };
-    // It is refused while the clone is attached to an export that can resume.
+    let view = client.create_volume(&spec).await.context("cannot create a temporary view of the snapshot")?;
+    let mut result = export_volume(client, &view, file, path).await;
+    if result.is_err()
+        && let Ok(Volume { message: Some(message), .. }) = client.get_volume(&spec.name).await
+    {
+        result = result.with_context(|| format!("volume {}: {message}", spec.name));
+    }
+    // It is refused while the view is attached to an export that can resume.
     let deletion = client.delete_volume(&spec.name, &Default::default()).await;
     if deletion.is_err() {
         print_message(format!(
-            "the temporary clone remains; `voldrain delete volume {} --force` deletes it",
+            "the temporary view of the snapshot remains; `voldrain delete volume {} --force` deletes it",
             spec.name
         ));
     }

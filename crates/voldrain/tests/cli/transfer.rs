@@ -190,6 +190,38 @@ async fn import_starts_at_the_file_offset_of_stdin() {
 }
 
 #[tokio::test]
+async fn export_of_a_snapshot_copies_nothing_in_the_cluster_and_skips_what_the_snapshot_lacks() {
+    // Reading the zeros would exceed the timeout.
+    let workspace = start_cluster("", "200GiB --logical-block-size 512").await;
+    let image = File::create(workspace.get_path("image")).unwrap();
+    let offsets =
+        Vec::from_iter((0..40).flat_map(|index| [0, 4096, 12_288].map(|offset| index * (5 << 30) + offset)));
+    offsets.iter().for_each(|&offset| image.write_all_at(&generate_bytes(4096, offset), offset).unwrap());
+    workspace.run_ok("import v image").await;
+    workspace.run_ok("create snapshot s --volume v").await;
+    workspace.write_file("image", generate_bytes(1 << 20, 1));
+    workspace.run_ok("import v image").await;
+    workspace
+        .write_file("view.json", r#"{"volumes": [{"name": "view", "source": {"snapshot_view": "v@s"}}]}"#);
+    workspace.run_ok("apply -f view.json").await;
+    workspace.run(&format!("attach view --host {HOST_NQN}")).await.expect_error("only an export");
+    workspace.run("grow view --size 300GiB").await.expect_error("cannot grow");
+    workspace.run("import view image").await.expect_error("only an export");
+    workspace.run("create volume clone --from-volume view").await.expect_error("is a view");
+    workspace.run("create snapshot t --volume view").await.expect_error("is a view");
+    workspace.run("delete snapshot v@s").await.expect_exit_code(3);
+    workspace.run_ok("cluster stop --dir cluster node-0").await;
+    assert_eq!(workspace.get_json("export view exported").await["copied_bytes"], offsets.len() * 4096);
+    let (exported, mut block) = (File::open(workspace.get_path("exported")).unwrap(), [0; 4096]);
+    for offset in offsets {
+        exported.read_exact_at(&mut block, offset).unwrap();
+        assert!(block[..] == generate_bytes(4096, offset), "offset {offset}");
+    }
+    workspace.run_ok("delete volume view").await;
+    workspace.run_ok("delete snapshot v@s").await;
+}
+
+#[tokio::test]
 async fn export_reads_only_what_is_allocated_before_and_after_a_restart() {
     // At this rate, reading the zeros would exceed the timeout.
     let workspace = start_cluster("", "64GiB --max-bandwidth 100MiB").await;

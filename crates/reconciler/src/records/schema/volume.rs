@@ -36,6 +36,7 @@ define_schema! {
     oneof VolumeSource for voldrain_api::VolumeSource {
         1 => Snapshot(String),
         2 => Volume(String),
+        220 => SnapshotView(String),
         300 => Backup(String),
     }
 

@@ -63,6 +63,7 @@ define_schema! {
         4 => position: Option<Position>,
         5 => size_bytes: u64,
         6 => members: Vec<Member>,
+        7 => is_view: bool,
     }
 
     message SnapshotUse for crate::SnapshotUse {
