@@ -24,10 +24,10 @@ the rest of each back. The length doubles while scans find little data, so an em
 - A clone whose parent was deleted by force showed as healthy, without any warning.
 - One corrupt page made a snapshot corrupt on all replicas. [bugs/lost-version-spreads.md](bugs/lost-version-spreads.md) has it.
 
-## Measurements
+## First measurements
 
 The command line ran three times against a local cluster of six nodes, on an idle VM with 32 AMD EPYC cores. Each volume had three replicas, and all nodes
-shared one medium. **A clone meets the goal of 400 MiB/s on tmpfs in two runs of three, and misses it on the disk.** Its reads and writes share that disk, and the cause is not profiled.
+shared one medium. A clone met the goal of 400 MiB/s on tmpfs in two runs of three, and missed it on the disk.
 
 | Median and range | tmpfs | The VM's disk |
 |---|---|---|
@@ -37,3 +37,23 @@ shared one medium. **A clone meets the goal of 400 MiB/s on tmpfs in two runs of
 | Clone of a TiB with 20 MiB of data, ms | 98 (96 to 100) | 126 (123 to 158) |
 
 No process exceeded 112 MiB.
+
+## A fill throttled its own reads
+
+A store took the writes of a fill for those of hosts. So it paced the fill's scans by the budget for background work, in every revert and on each node that had both
+the clone and its parent. A replica whose record has a fill now tells its store that no host waits for it. Real hosts on that disk still pace the scans. On an idle
+disk a scan also reads 1 MiB at once instead of 256 KiB, which spares a copy.
+
+Each option ran once, on 1.5 GiB and three nodes of an idle VM with 32 AMD EPYC cores. fio gave its disk 2,016 MiB/s of durable writes, and 540 MiB/s of reads beside three
+times as many writes, which is the limit of a clone with three replicas there. With one write for each read it gave 1,100 MiB/s.
+
+| MiB/s, and the share of the time in which the disk was busy | Clone, 3 replicas | Revert, 3 | Clone, 1 | Revert, 1 |
+|---|---|---|---|---|
+| Before | 253 (57%) | 471 (70%) | 977 (68%) | 1,043 (64%) |
+| Containers grow by 256 MiB instead of 32 | 175 (55%) | 292 (66%) | 952 (69%) | 867 (62%) |
+| Four times the data in flight | | | 829 (69%) | 874 (65%) |
+| Reads of 1 MiB | | | 849 (74%) | 1,189 (74%) |
+| **Those reads, unpaced** | 564 (92%) | 737 (87%) | 947 (65%) | 1,422 (68%) |
+| All of these | 331 (95%) | 384 (92%) | 970 (63%) | 1,086 (74%) |
+
+The growth and the depth were the first guesses, and gained nothing. The last two rows kept the disk equally busy, so its speed varied by that much within a minute.

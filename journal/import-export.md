@@ -14,4 +14,16 @@
 
 **The worst gap** was that export, because NVMe reads do not show which blocks are allocated. [The target now lists them](backups.md#sparse-exports).
 
+**A snapshot** was first exported through a temporary clone, at 101 MiB/s on a disk that three replicas shared: three writes and two reads for each block, before the file's own.
+
+| Option | Cost |
+|---|---|
+| A clone with one replica | 447 MiB/s, but a drain of its node would wait for the export or fail it |
+| Attaching the export to the parent, for one snapshot | Every rule about attachments would need an exception, and the detach would fence a volume in use |
+| Streaming through the controller | The leader would carry the data |
+| **A view: a clone that is never filled, whose target passes reads on to the parent's replicas** | A volume's record and capacity. The pin, the admission of its nodes and the choice of a source are those of a clone |
+
+An independent check ran 66 exports through views, each beside a fault. 62 were exact, and the 4 whose parent it deleted by force failed.
+[The benchmarks](../docs/benchmarks.md#backups) have the rate.
+
 **Mistakes** that an independent check found: a shared volume still took other hosts during its import, an import from a redirected stdin rewound the file, and an export to a name with a trailing slash failed only at its end.

@@ -67,25 +67,51 @@ their host in each run of 90 s, and its disk was noisy.
 | Write p99, ms | 44 (37 to 47) | 7.1 (1.8 to 7.8) | 6.7 (2.6 to 14) |
 | CPU a request, µs | 59 | 57 | 53 |
 
-That disk's noise hid the rest of the cost. Three runs on tmpfs of an idle VM of the same kind, with `--ranges 100000 --duration 11s`, show that **the goal is missed**:
+That disk's noise hid the rest of the cost. Three runs on tmpfs of an idle VM of the same kind, with `--ranges 100000 --duration 11s`, showed that the goal was missed:
 
 | Snapshots of each volume | Read p50, ms | Read p99, ms | Write p99, ms | Longest iteration, ms |
 |---|---|---|---|---|
 | 0 | 0.057 | 0.25 (0.24 to 0.27) | 0.25 (0.23 to 0.29) | 4.3 (1.3 to 6.1) |
 | 64 | 0.060 | 4.3 (3.7 to 5.2) | 4.2 (3.8 to 5.8) | 13 (12 to 17) |
 
-The remaining stall is not profiled. Nor has a run with one snapshot separated the cost of retaining versions from that of the count.
+### The stall was the growth of a container
+
+One snapshot stalled as long as 64, so the count was not the cause, and the guess that the design needed another format was wrong. A profile of only the iterations
+above 200 µs showed these causes:
+
+| Cause | Length | Change |
+|---|---|---|
+| A first overwrite needs a new block, so the container grows. tmpfs holds the file's lock while it allocates 32 MiB, and the event loop writes to that file itself | 10 ms | Allocate 256 KiB at a time, and pause while a write is running |
+| Each checkpoint visited all 28,800 snapshot maps at its start and at its end | Several ms | A replica notes that its maps have no work, until its snapshots change |
+| Each lookup of a map searched a B-tree of 29,250 large entries | | A hash table |
+| A call wrote 16 leaves, freed 128 ranges, or saved the states of all replicas | 0.2 to 1.4 ms | 4 leaves and 32 items, unless writeback lags or the log has a backlog |
+
+Pieces of 64 KiB without a pause left the p99.9 at 4 to 6 ms, which fits the 4 ms after which Linux hands a lock to a starved waiter. A pause after every piece cost
+`large-writes` 16% in two runs of three. Counting the regions without a leaf among the 4 made a large discard take over 100 calls, which the crash model reports as a spin.
+
+These runs of `--ranges 100000 --duration 8s uncached` are from idle VMs with 32 AMD EPYC cores, which waited at most 0.12 s for their hosts. Each figure is a p99 in ms.
+
+| Revision and medium | Runs | Read, none | Read, 64 | Write, none | Write, 64 | Ratios |
+|---|---|---|---|---|---|---|
+| Before, tmpfs, from the table above | 3 | 0.25 | 4.3 | 0.25 | 4.2 | 17, 17 |
+| The first three changes without the pause, tmpfs | 2 | 0.17, 0.18 | 0.52, 1.5 | 0.17, 0.17 | 0.58, 1.6 | 3 to 9 |
+| All, tmpfs | 3 | 0.144 (0.133 to 0.159) | 0.211 (0.202 to 0.220) | 0.145 (0.130 to 0.159) | 0.211 (0.201 to 0.221) | **1.47, 1.46** |
+| All, the VM's disk | 3 | 0.72 (0.71 to 0.82) | 0.74 (0.72 to 0.80) | 1.26 (1.23 to 1.41) | 1.23 (1.22 to 1.33) | **1.03, 0.98** |
+
+The goal of 1.25 is met on the disk, and missed on tmpfs by 30 µs. There the p99 is one step of writeback, and a first overwrite has twice the steps, because it
+also changes a leaf of the snapshot's map.
 
 ### Without snapshots
 
-The engines of 0.4.0 and 0.5.0 alternated on tmpfs of that idle VM, for six runs of 2 s each. The ranges overlap, but every median is lower, and two by more than the goal of 2%.
+At first every median was 1.8 to 5.4% below that of 0.4.0, because a query had grown by the fields of older versions. A read of one block in memory now needs no query.
+The two engines alternated on tmpfs of the idle VM, for six runs of 2 s each.
 
 | IOPS | 0.4.0 | 0.5.0 | Change |
 |---|---|---|---|
-| `skewed-writes` | 176,700 (173,300 to 180,200) | 173,400 (162,100 to 180,800) | -1.9% |
-| `cached-reads` | 2.14 M (2.02 to 2.19) | 2.02 M (1.43 to 2.16) | -5.4% |
-| `large-writes` | 2,707 (2,628 to 2,989) | 2,659 (2,493 to 2,794) | -1.8% |
-| `saturated-mixed` | 66,900 (63,600 to 70,700) | 65,000 (60,600 to 67,000) | -2.9% |
+| `skewed-writes` | 167,500 (158,100 to 176,100) | 165,400 (147,200 to 182,900) | -1.2% |
+| `cached-reads` | 2.05 M (1.85 to 2.11) | 2.76 M (2.57 to 2.98) | +35% |
+| `large-writes`, with a pause after every piece | 2,664 (2,556 to 2,780) | 2,304 (2,261 to 2,688) | -14% |
+| `saturated-mixed` | 67,200 (58,700 to 70,900) | 68,600 (56,100 to 72,000) | +2.0% |
 
 ## Fragmentation
 
