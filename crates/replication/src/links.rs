@@ -17,11 +17,9 @@ use crate::{LinkClass, LinkKey, Output, Request};
 /// peers of a node lose it and regain it at the same time, and each handshake takes a core from hosts' I/O.
 const STANDBY_SPREAD_PER_PEER: Duration = Duration::from_millis(20);
 const STANDBY_SPREADS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
-const DEGRADED_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const FULL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Replies on this many links to other peers show that this node is not the cause of a link's silence.
 const MIN_ANSWERING_LINK_COUNT: usize = 8;
-const MAX_UNANSWERED_PROBES: usize = 16;
 const BULK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,7 +73,6 @@ pub(crate) struct Links {
     unprobed_keys: Vec<LinkKey>,
     probed_key: Option<LinkKey>,
     degraded_peers: BTreeMap<NodeId, PeerDegradation>,
-    next_degraded_probe_at: Timestamp,
     next_full_probe_at: Timestamp,
     pub silences: SilenceMonitor,
     pub round_trips: RoundTrips,
@@ -386,27 +383,7 @@ impl Links {
         is_possible
     }
 
-    /// Sends barriers to degraded peers, which get none for reads. A probe that followed a reply would reach a
-    /// throttled peer only while it runs.
-    fn probe_degraded_peers(&mut self, now: Timestamp) {
-        if self.degraded_peers.is_empty() || now < self.next_degraded_probe_at {
-            return;
-        }
-        self.next_degraded_probe_at = now + DEGRADED_PROBE_INTERVAL;
-        for &node in self.degraded_peers.keys() {
-            let keys = (0..self.peers[&node].shard_count).map(|shard| LinkKey {
-                node,
-                shard,
-                class: LinkClass::Live,
-            });
-            self.barrier_requests.extend(keys.filter(|key| {
-                self.links.get(key).is_some_and(|link| link.sent_barriers.len() < MAX_UNANSWERED_PROBES)
-            }));
-        }
-    }
-
     pub fn send_barriers(&mut self, now: Timestamp, outputs: &mut VecDeque<Output>) {
-        self.probe_degraded_peers(now);
         if self.barrier_requests.is_empty() {
             return;
         }

@@ -22,8 +22,6 @@ pub struct PeerDegradation {
     pub disk: DiskKey,
     /// The requests a second that each shard must have `disk` serve, or 0 outside a probe.
     pub probe_iops: u32,
-    /// Likewise the share of a core that each shard must use.
-    pub probe_cpu_percent: u32,
 }
 
 impl PeerDegradation {

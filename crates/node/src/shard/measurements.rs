@@ -1,7 +1,5 @@
 //! Measures a shard's work, and publishes the results to the control thread and the metrics.
 
-use std::time::Duration;
-
 use voldrain_nvme::server as nvme;
 use voldrain_replication::{FinishedRequest, Output};
 use voldrain_types::{HostError, HostResponse, PathState, WaitCause, WaitSource};
@@ -19,8 +17,6 @@ impl Shard {
             Output::HealthSample(ref mut sample) => {
                 let cpu_time = std::mem::take(&mut self.unsampled_cpu_time);
                 sample.cpu_time_us = cpu_time.as_micros() as u64;
-                let percent = self.core.replicator.get_probe_cpu_percent();
-                self.cpu_probe.add_missing_load(percent, Duration::from_micros(sample.duration_us), cpu_time);
                 sample.add_links(self.connections.take_segment_samples());
             }
             Output::SwitchoverFinished { volume, hold_time } => {

@@ -4,7 +4,6 @@ mod activity_meter;
 mod balancer;
 mod connections;
 mod counters;
-mod cpu_probe;
 mod disks;
 mod driver;
 mod event_loop;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
+use rustix::time::{ClockId, clock_gettime};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
@@ -18,7 +19,6 @@ use voldrain_disk_io::LocalSubmitter;
 use voldrain_types::Timestamp;
 
 use super::balancer::LoadReport;
-use super::cpu_probe::get_thread_cpu_time;
 use super::event_loop::Shard;
 use super::registration::decode_token;
 use super::standby::Standby;
@@ -276,4 +276,8 @@ impl Worker {
         }
         Ok(())
     }
+}
+
+fn get_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }

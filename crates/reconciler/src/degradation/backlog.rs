@@ -1,6 +1,6 @@
-//! Finds a node that works and still falls behind, from each sample as it arrives.
+//! Finds a disk that works and still falls behind, from each sample as it arrives.
 //!
-//! A stalled node finishes nothing while its backlog grows, and its backlog shrinks once it works again. So neither
+//! A stalled disk finishes nothing while its backlog grows, and its backlog shrinks once it works again. So neither
 //! phase of a stall matches, and a match needs no further rounds of confirmation.
 
 use rustc_hash::FxHashMap;
@@ -9,7 +9,7 @@ use voldrain_types::health::HealthSample;
 
 /// The consecutive samples in which a node must have finished late work.
 const MIN_SAMPLE_COUNT: u32 = 3;
-pub(super) const MIN_BACKLOG_MS: u32 = 200;
+const MIN_BACKLOG_MS: u32 = 200;
 
 /// Consecutive samples in which late work was finished.
 #[derive(Default)]
@@ -32,8 +32,6 @@ struct ShardPeriods {
     disk: Option<LatePeriod>,
     /// It finished nothing in the last sample. A throttled disk works in bursts, which one sample may miss.
     is_disk_stalled: bool,
-    /// By peer.
-    links: FxHashMap<NodeId, LatePeriod>,
 }
 
 /// By node and shard index.
@@ -55,15 +53,7 @@ impl BacklogDetector {
         } else if !shard.is_disk_stalled {
             shard.disk.get_or_insert_default().sample_count += 1;
         }
-        let (mut previous_links, mut nodes) = (std::mem::take(&mut shard.links), Vec::new());
-        for link in sample.links.iter().filter(|link| link.late_round_trip_count > link.round_trip_count / 2)
-        {
-            let mut period = previous_links.remove(&link.peer).unwrap_or_default();
-            period.sample_count += 1;
-            nodes
-                .extend(period.record_backlog(link.get_wait_ms()).then_some((link.peer, link.get_wait_ms())));
-            shard.links.insert(link.peer, period);
-        }
+        let mut nodes = Vec::new();
         for link in sample.links.iter().filter(|link| link.backlog_age_ms > 0) {
             let shards = self.0.get_mut(&link.peer).into_iter().flat_map(|shards| shards.values_mut());
             for period in shards.filter_map(|shard| shard.disk.as_mut()) {

@@ -1,4 +1,4 @@
-//! The one verdict on a node that is online and slow, lossy, hung or cut off from its peers.
+//! The one verdict on a node that is online and has a slow or hung disk, loses packets or is cut off from its peers.
 //!
 //! A degraded node or disk loses its targets (`moves/`, or `failover.rs` if that is too slow), gets no new work, and is not waited for wherever
 //! `min_copies` allows (`membership/decision.rs`). Those are ordinary changes of records, so a wrong verdict costs
@@ -245,7 +245,6 @@ impl DegradationMonitor {
             single_disk,
             switchover_deadline: get_switchover_period(evidence).map(|period| cluster.now + period),
             probe_iops: self.symptoms.get_needed_iops(id),
-            probe_cpu_percent: self.symptoms.get_needed_cpu_percent(id),
         };
         let (run, out_of_sync_at) = (cluster.nodes[&id].record.run, cluster.now);
         self.last_exclusions

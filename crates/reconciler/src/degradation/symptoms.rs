@@ -13,7 +13,7 @@ use voldrain_types::control::NodeStatistics;
 use voldrain_types::{DiskKey, NodeId, Timestamp};
 
 use super::Finding;
-use super::backlog::{BacklogDetector, MIN_BACKLOG_MS};
+use super::backlog::BacklogDetector;
 use super::light_load::LightLoadDetector;
 use super::noise::{DisturbedRound, FleetNoise};
 use super::starvation::{DiskRound, StarvationDetector, get_median};
@@ -27,12 +27,15 @@ const MILD_ROUND_COUNT: u32 = 12;
 const MAX_GAP_ROUND_COUNT: u32 = 2;
 /// The rounds in which a link must lose segments. A verdict on one of its ends must come first.
 const LINK_ROUND_COUNT: u32 = 8;
-/// The fewest late round trips or lost segments in a round.
+/// The fewest lost segments in a round.
 const MIN_EVENT_COUNT: u64 = 3;
 pub(super) const MIN_LATE_DISK_SHARE: f64 = 0.3;
 /// In rounds. A shorter stall of a disk may touch enough rounds, and is over by then.
 const MIN_LATE_DISK_TIME: f64 = 2.0;
+/// With this share of late round trips a node waits for a CPU, and so sees its disk's completions late.
 const MIN_LATE_ROUND_TRIP_SHARE: f64 = 0.25;
+/// With this share, its losses are those of a full queue. `shedding/` relieves such a node.
+const QUEUED_ROUND_TRIP_SHARE: f64 = 0.6;
 const MIN_LOST_SEGMENT_SHARE: f64 = 0.03;
 /// A share must also be this many times that of the other nodes.
 const OUTLIER_FACTOR: f64 = 8.0;
@@ -46,8 +49,6 @@ const MIN_REFERENCE_COUNT: usize = 2;
 pub(crate) const OVERLOAD_FACTOR: f64 = 1.5;
 /// It is not if it has fallen below this share of its own usual work.
 const SUSTAINED_WORK_SHARE: f64 = 0.8;
-/// A shard that runs for this share of the time is busy with its own work, and not short of CPU.
-const BUSY_CPU_SHARE: f64 = 0.4;
 /// A shard that runs for this share of the time is late in collecting its disk's completions.
 const SATURATED_CPU_SHARE: f64 = 0.9;
 /// The weight of one round in the usual rate of work.
@@ -96,7 +97,7 @@ impl Ratio {
     }
 }
 
-/// The late or lost part of one direction of a node's traffic.
+/// The lost part of one direction of a node's traffic.
 #[derive(Debug, Default)]
 struct Traffic {
     ratio: Ratio,
@@ -134,40 +135,25 @@ struct NodeRound {
     backlog_ms: u32,
     /// The same, with those that waited for a link to it.
     wait_ms: u32,
-    answered_round_trips: Traffic,
+    answered_round_trips: Ratio,
     sent_segments: Traffic,
     received_segments: Traffic,
 }
 
 /// Noise explains only symptoms of its own kind.
 fn get_noise_index(evidence: Evidence) -> usize {
-    match evidence {
-        Evidence::LateReplies { .. } => 0,
-        _ if evidence.is_loss() => 1,
-        _ => 2,
-    }
+    usize::from(evidence.is_loss())
 }
 
 fn is_cpu_bound(cpu_share: f64, evidence: Evidence) -> bool {
-    match evidence {
-        Evidence::LateReplies { .. } => cpu_share >= BUSY_CPU_SHARE,
-        Evidence::SlowDisk { .. } => cpu_share >= SATURATED_CPU_SHARE,
-        _ => false,
-    }
+    matches!(evidence, Evidence::SlowDisk { .. }) && cpu_share >= SATURATED_CPU_SHARE
 }
 
 impl NodeRound {
-    /// Unlike `Round::find_symptom`, it makes no comparison with other nodes.
-    fn find_late_replies(&self) -> Option<Evidence> {
-        let share = self.answered_round_trips.ratio.get_value();
-        (self.answered_round_trips.affects_several_peers && share >= MIN_LATE_ROUND_TRIP_SHARE)
-            .then_some(Evidence::LateReplies { percent: (share * 100.0) as u8 })
-    }
-
     /// A saturated node may finish too few requests for a symptom. Its rate of work is not the usual one.
     fn has_late_work(&self) -> bool {
         self.late_disk_time.get_value() >= MIN_LATE_DISK_SHARE
-            || self.answered_round_trips.ratio.get_value() >= MIN_LATE_ROUND_TRIP_SHARE
+            || self.answered_round_trips.get_value() >= MIN_LATE_ROUND_TRIP_SHARE
     }
 }
 
@@ -219,18 +205,14 @@ impl Round {
         let find_loss = |traffic: &Traffic, opposite: &Traffic| {
             traffic.find_outlier(self.segments.subtract(opposite.ratio), MIN_LOST_SEGMENT_SHARE)
         };
-        if let Some(percent) = find_loss(&node.sent_segments, &node.received_segments) {
+        let late_share = node.answered_round_trips.get_value();
+        if late_share >= QUEUED_ROUND_TRIP_SHARE {
+            None
+        } else if let Some(percent) = find_loss(&node.sent_segments, &node.received_segments) {
             Some(Evidence::OutboundLoss { percent })
         } else if let Some(percent) = find_loss(&node.received_segments, &node.sent_segments) {
             Some(Evidence::InboundLoss { percent })
-        } else if let Some(percent) =
-            node.answered_round_trips.find_outlier(self.round_trips, MIN_LATE_ROUND_TRIP_SHARE)
-        {
-            Some(Evidence::LateReplies { percent })
-        } else if node.answered_round_trips.ratio.get_value().max(self.round_trips.get_value())
-            >= MIN_LATE_ROUND_TRIP_SHARE
-        {
-            // A process that does not run sees its disk's completions late.
+        } else if late_share.max(self.round_trips.get_value()) >= MIN_LATE_ROUND_TRIP_SHARE {
             None
         } else {
             let (reference, backlog_ms) = (self.get_disk_reference(id), self.find_backlog(node));
@@ -260,10 +242,7 @@ impl SymptomPeriod {
         self.latest_evidence = Some(evidence);
         self.work.add(node.work.part, node.work.total);
         self.late_disk_time += node.late_disk_time.get_value();
-        // Late replies without a backlog are common under CPU steal, and cost little.
-        let is_keeping_up = matches!(evidence, Evidence::LateReplies { .. }) && node.wait_ms < MIN_BACKLOG_MS;
-        self.severe_round_count =
-            if evidence.is_severe() && !is_keeping_up { self.severe_round_count + 1 } else { 0 };
+        self.severe_round_count = if evidence.is_severe() { self.severe_round_count + 1 } else { 0 };
         self.round_count >= SEVERE_ROUND_COUNT
             && (!matches!(evidence, Evidence::SlowDisk { .. }) || self.late_disk_time >= MIN_LATE_DISK_TIME)
     }
@@ -284,7 +263,6 @@ struct NodeHistory {
     latest_work_rate: f64,
     /// Likewise, without the time under a verdict.
     usual_disk_iops: f64,
-    usual_cpu_share: f64,
     /// Of its busiest shard, in its latest heartbeat with samples.
     latest_cpu_share: f64,
     is_degraded: bool,
@@ -307,8 +285,8 @@ impl NodeHistory {
         let usual_rate = self.usual_work_rate;
         // Only a surge explains loss, because a node that is always busy loses nothing.
         let min_usual_share = if evidence.is_loss() { OVERLOAD_FACTOR } else { SUSTAINED_WORK_SHARE };
-        // A full network explains its symptoms, unless it carries far less than those of other nodes.
-        (self.is_congested && evidence.is_network_symptom() && rate > median_rate * COLLAPSED_WORK_SHARE)
+        // A full network explains its losses, unless it carries far less than those of other nodes.
+        (self.is_congested && evidence.is_loss() && rate > median_rate * COLLAPSED_WORK_SHARE)
             || (rate > median_rate * OVERLOAD_FACTOR && rate > usual_rate * min_usual_share)
     }
 }
@@ -327,7 +305,7 @@ pub(super) struct SymptomDetector {
     /// Of the usual rates of the nodes that worked in the last round, if they were enough for a comparison.
     median_work_rate: Option<f64>,
     /// By `get_noise_index`.
-    noises: [FleetNoise; 3],
+    noises: [FleetNoise; 2],
     backlogs: BacklogDetector,
     starvation: StarvationDetector,
     light_load: LightLoadDetector,
@@ -389,7 +367,7 @@ impl SymptomDetector {
                 if !is_degraded && !is_congested {
                     peer.wait_ms = peer.wait_ms.max(link.get_wait_ms());
                     round.round_trips.add(link.late_round_trip_count, link.round_trip_count);
-                    peer.answered_round_trips.add(id, link.late_round_trip_count, link.round_trip_count);
+                    peer.answered_round_trips.add(link.late_round_trip_count, link.round_trip_count);
                 }
             }
         }
@@ -421,20 +399,12 @@ impl SymptomDetector {
         (!is_explained && (has_collapsed || (evidence.is_severe() && is_sudden))).then_some(evidence)
     }
 
-    /// Returns the rate that one shard of `id` needs from a disk.
+    /// Returns the rate that one shard of `id` needs from a disk. A node that has just started has no usual rate, so half
+    /// the median is the least.
     pub fn get_needed_iops(&self, id: NodeId) -> u32 {
-        self.get_usual_value(id, |history| history.usual_disk_iops) as u32
-    }
-
-    /// Returns the share of a core that one shard of `id` needs.
-    pub fn get_needed_cpu_percent(&self, id: NodeId) -> u32 {
-        (self.get_usual_value(id, |history| history.usual_cpu_share) * 100.0) as u32
-    }
-
-    /// A node that has just started has no usual value, so half the median is the least.
-    fn get_usual_value(&self, id: NodeId, get_value: fn(&NodeHistory) -> f64) -> f64 {
-        let median = get_median(self.histories.values().map(get_value));
-        self.histories.get(&id).map_or(0.0, get_value).max(median / 2.0)
+        let get_rate = |history: &NodeHistory| history.usual_disk_iops;
+        let median = get_median(self.histories.values().map(get_rate));
+        self.histories.get(&id).map_or(0.0, get_rate).max(median / 2.0) as u32
     }
 
     /// Returns the links that have lost segments for long, with the share in percent. Call it before `finish_round`.
@@ -458,7 +428,7 @@ impl SymptomDetector {
     fn record_noise(&mut self, now: Timestamp, round: &Round, median_rate: f64) {
         let disturbances = Vec::from_iter(self.histories.iter().map(|(&id, history)| {
             let disturbance = round.nodes.get(&id).and_then(|node| {
-                let evidence = round.find_symptom(id, node).or(node.find_late_replies())?;
+                let evidence = round.find_symptom(id, node)?;
                 let is_explained = history.is_degraded
                     || history.is_exempt(now)
                     || is_cpu_bound(node.cpu_share, evidence)
@@ -513,8 +483,6 @@ impl SymptomDetector {
                     }
                     // A catch-up takes all that a disk has to spare, which its probe must not require.
                     if !history.is_degraded && !history.is_exempt(now) {
-                        history.usual_cpu_share +=
-                            (node.cpu_share - history.usual_cpu_share) * USUAL_RATE_WEIGHT;
                         history.usual_disk_iops += (node.disk_requests.get_value() * 1e6
                             - history.usual_disk_iops)
                             * USUAL_RATE_WEIGHT;
@@ -526,9 +494,7 @@ impl SymptomDetector {
                 }
                 continue;
             };
-            // The peers' reports of one pause may fall into two rounds, so a gap would let two pauses suffice.
-            let is_continuous = matches!(evidence, Evidence::LateReplies { .. });
-            history.remaining_gap_count = if is_continuous { 0 } else { MAX_GAP_ROUND_COUNT };
+            history.remaining_gap_count = MAX_GAP_ROUND_COUNT;
             findings.insert(id, Finding::Inconclusive);
             if history.symptoms.add_round(node, evidence) {
                 let (rate, usual_rate) = (history.symptoms.work.get_value(), history.usual_work_rate);
@@ -579,27 +545,21 @@ impl SymptomDetector {
 
 #[cfg(test)]
 mod tests {
-    use voldrain_types::health::{HealthSample, LinkSample};
+    use voldrain_types::health::HealthSample;
 
     use super::*;
 
-    /// Node 1 of 8 works at `rates[0]` times the rate of the others, and then answers late at `rates[1]`.
-    fn is_late_node_confirmed(rates: [f64; 2], cpu_share: f64, steal_percent: u32) -> bool {
+    /// Node 1 of 8 works at `rates[0]` times the rate of the others, and then has a late disk at `rates[1]`.
+    fn is_late_disk_confirmed(rates: [f64; 2], cpu_share: f64, steal_percent: u32) -> bool {
         let mut detector = SymptomDetector::default();
         (0..120).any(|round_index| {
             let (now, is_late) = (Duration::from_millis(200) * round_index, round_index >= 100);
             for id in 1..=8 {
-                let links = (1..=8).filter(|peer| *peer != id).map(|peer| LinkSample {
-                    peer: NodeId(peer),
-                    round_trip_count: 10,
-                    late_round_trip_count: if is_late && peer == 1 { 8 } else { 0 },
-                    ..LinkSample::default()
-                });
                 let sample = HealthSample {
                     duration_us: 200_000,
                     work_bytes: (1e6 * if id == 1 { rates[usize::from(is_late)] } else { 1.0 }) as u64,
                     cpu_time_us: (cpu_share * 200_000.0) as u64,
-                    links: links.collect(),
+                    late_disk_time_us: if is_late && id == 1 { 160_000 } else { 0 },
                     ..HealthSample::default()
                 };
                 let statistics = NodeStatistics {
@@ -614,12 +574,12 @@ mod tests {
     }
 
     #[test]
-    fn late_node_is_faulty_only_if_its_load_explains_nothing() {
-        assert!(is_late_node_confirmed([1.0, 1.0], 0.1, 0));
-        assert!(is_late_node_confirmed([4.0, 2.0], 0.1, 0));
-        assert!(is_late_node_confirmed([1.0, 1.0], 0.95, 70));
-        assert!(!is_late_node_confirmed([1.0, 1.0], 0.95, 0));
-        assert!(!is_late_node_confirmed([1.0, 3.0], 0.1, 0));
-        assert!(!is_late_node_confirmed([2.0, 2.0], 0.1, 0));
+    fn late_disk_is_faulty_only_if_its_load_explains_nothing() {
+        assert!(is_late_disk_confirmed([1.0, 1.0], 0.1, 0));
+        assert!(is_late_disk_confirmed([4.0, 2.0], 0.1, 0));
+        assert!(is_late_disk_confirmed([1.0, 1.0], 0.95, 70));
+        assert!(!is_late_disk_confirmed([1.0, 1.0], 0.95, 0));
+        assert!(!is_late_disk_confirmed([1.0, 3.0], 0.1, 0));
+        assert!(!is_late_disk_confirmed([2.0, 2.0], 0.1, 0));
     }
 }

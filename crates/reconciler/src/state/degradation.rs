@@ -4,13 +4,12 @@ use std::fmt;
 
 use voldrain_api::DiskFault;
 use voldrain_types::control::DiskHealth;
-use voldrain_types::health::{LATE_DISK_LATENCY, LATE_ROUND_TRIP_TIME, PeerDegradation};
+use voldrain_types::health::{LATE_DISK_LATENCY, PeerDegradation};
 use voldrain_types::{DiskKey, Timestamp};
 
 use super::{Node, describe_disk};
 
 const SEVERE_DISK_PERCENT: u8 = 70;
-const SEVERE_ROUND_TRIP_PERCENT: u8 = 50;
 /// Neither the cap nor a catch-up may keep a node with such a backlog in service.
 pub(crate) const CRITICAL_BACKLOG_MS: u32 = 1000;
 const SEVERE_LOSS_PERCENT: u8 = 6;
@@ -20,7 +19,6 @@ pub(crate) enum Evidence {
     HungDisk,
     SlowDisk { percent: u8, disk: DiskKey, backlog_ms: Option<u32> },
     DiskLatency { mean_ms: u32, disk: DiskKey },
-    LateReplies { percent: u8 },
     OutboundLoss { percent: u8 },
     InboundLoss { percent: u8 },
     FailedLinks { peer_count: usize },
@@ -35,7 +33,6 @@ impl Evidence {
                 percent >= SEVERE_DISK_PERCENT || backlog_ms.is_some()
             }
             Self::DiskLatency { .. } => false,
-            Self::LateReplies { percent } => percent >= SEVERE_ROUND_TRIP_PERCENT,
             Self::OutboundLoss { percent } | Self::InboundLoss { percent } => percent >= SEVERE_LOSS_PERCENT,
         }
     }
@@ -48,11 +45,6 @@ impl Evidence {
 
     pub fn is_loss(self) -> bool {
         matches!(self, Self::OutboundLoss { .. } | Self::InboundLoss { .. })
-    }
-
-    /// Whether congestion can cause it.
-    pub fn is_network_symptom(self) -> bool {
-        self.is_loss() || matches!(self, Self::LateReplies { .. })
     }
 
     pub fn get_slow_disk(self) -> Option<DiskKey> {
@@ -83,10 +75,6 @@ impl fmt::Display for Evidence {
             Self::DiskLatency { mean_ms, .. } => {
                 write!(formatter, "its disk takes {mean_ms} ms under a light load")
             }
-            Self::LateReplies { percent } => write!(
-                formatter,
-                "{percent}% of the round trips to it took over {LATE_ROUND_TRIP_TIME:?} (CPU or network)"
-            ),
             Self::OutboundLoss { percent } => {
                 write!(formatter, "{percent}% of the packets from it were lost")
             }
@@ -128,21 +116,16 @@ pub(crate) struct Degradation {
     pub switchover_deadline: Option<Timestamp>,
     /// The requests a second from each shard that a slow disk must serve in its probe.
     pub probe_iops: u32,
-    /// The share of a core that each shard of a slow node must use in its probe.
-    pub probe_cpu_percent: u32,
 }
 
 impl Degradation {
     pub fn build_peer_view(self) -> PeerDegradation {
         let slow_disk = self.evidence.get_slow_disk();
         let is_probing = matches!(self.stage, Stage::Probing { .. });
-        // A node that is short of CPU may also show as a slow disk.
-        let is_cpu_probed = is_probing && self.single_disk.is_none() && !self.evidence.is_loss();
         PeerDegradation {
             is_limited_to_disk: self.single_disk.is_some(),
             disk: slow_disk.unwrap_or_default(),
             probe_iops: if is_probing && slow_disk.is_some() { self.probe_iops } else { 0 },
-            probe_cpu_percent: if is_cpu_probed { self.probe_cpu_percent } else { 0 },
         }
     }
 }

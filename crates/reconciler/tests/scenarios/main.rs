@@ -49,6 +49,7 @@ mod rollout_phases;
 mod rollout_tolerance;
 mod rollout_waves;
 mod saved_records;
+mod shedding;
 mod standing_deltas;
 mod store_positions;
 mod store_rollback;

@@ -13,7 +13,7 @@ use voldrain_reconciler::{
     StreamId, Transaction,
 };
 use voldrain_types::control::*;
-use voldrain_types::health::{HealthSample, LATE_DISK_LATENCY};
+use voldrain_types::health::{HealthSample, LATE_DISK_LATENCY, LinkSample};
 use voldrain_types::*;
 
 /// Checking the indexes visits every volume, so larger fleets skip it.
@@ -61,6 +61,9 @@ pub struct ModelNode {
     /// If set, each heartbeat reports one disk request that took this long.
     pub disk_latency: Option<Duration>,
     pub scheduling_delay: Duration,
+    /// With `disk_latency`: the sum of its volumes' waits for itself, and its work beyond that request.
+    pub total_wait: Duration,
+    pub extra_work_bytes: u64,
     pub steal_percent: u32,
     pub disk_health: DiskHealth,
     /// It cannot save its records, and so sends no report.
@@ -94,7 +97,7 @@ pub struct ModelNode {
     pub snapshot_run: Option<RunId>,
     run: RunId,
     stream: Option<StreamId>,
-    id: Option<NodeId>,
+    pub id: Option<NodeId>,
     seen_revision: StoreRevision,
     next_message_at: Timestamp,
     pub hosts: BTreeSet<HostId>,
@@ -553,7 +556,12 @@ impl Model {
             self.nodes[index].next_message_at = self.now + NODE_HEARTBEAT_INTERVAL;
             let sample = self.nodes[index].disk_latency.map(|latency| HealthSample {
                 duration_us: NODE_HEARTBEAT_INTERVAL.as_micros() as u64,
-                work_bytes: 4096,
+                work_bytes: 4096 + self.nodes[index].extra_work_bytes,
+                links: vec![LinkSample {
+                    peer: id,
+                    total_wait_ms: self.nodes[index].total_wait.as_millis() as u32,
+                    ..Default::default()
+                }],
                 disk_request_count: 1,
                 disk_request_age_us: latency.as_micros() as u32,
                 scheduling_delay_us: self.nodes[index].scheduling_delay.as_micros() as u32,

@@ -39,7 +39,6 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.update_lease(|lease| lease.apply_update(update));
         for peer in &update.peers {
             if peer.id == self.context.node {
-                self.probe_cpu_percent = peer.degradation.map_or(0, |probe| probe.probe_cpu_percent);
                 for disk in self.context.store.list_disks() {
                     let probe = peer.degradation.filter(|degradation| degradation.disk == disk);
                     self.context.store.set_probe_rate(disk, probe.map_or(0, |probe| probe.probe_iops));

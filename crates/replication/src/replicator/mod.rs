@@ -48,7 +48,6 @@ pub struct Replicator<S> {
     next_probe: Timestamp,
     /// The requests that each disk had finished at the last probe.
     probed_request_counts: BTreeMap<DiskKey, u64>,
-    probe_cpu_percent: u32,
     copy_scheduler: CopyScheduler,
     held_copies: HeldCopies,
     connection_sources: FxHashMap<ConnectionId, NodeId>,
@@ -78,7 +77,6 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             next_tick: None,
             next_probe: Timestamp::ZERO,
             probed_request_counts: BTreeMap::new(),
-            probe_cpu_percent: 0,
             copy_scheduler: CopyScheduler::new(&config),
             held_copies: HeldCopies::default(),
             connection_sources: FxHashMap::default(),
@@ -91,11 +89,6 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             held_volumes: FxHashSet::default(),
             context: Context::new(config, store),
         }
-    }
-
-    /// Returns the share of a core that the shard must use for its node's probe.
-    pub fn get_probe_cpu_percent(&self) -> u32 {
-        self.probe_cpu_percent
     }
 
     pub fn get_store(&self) -> &S {

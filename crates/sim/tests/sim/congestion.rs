@@ -96,6 +96,17 @@ fn congestion_on_all_nodes_keeps_queues_short_and_links_full() {
 }
 
 #[test]
+fn congestion_on_one_node_only_moves_its_targets() {
+    check_loaded_fleet(|world| {
+        limit_nodes(world, 0..1, Some(BYTES_PER_SECOND));
+        offer_load(world, 10)?;
+        let counts = (world.get_coverage().switchover_count, world.list_degraded_nodes().len());
+        assert_eq!(counts, ((VOLUME_COUNT / NODE_COUNT) as u64, 0));
+        world.check_no_failure_handling()
+    });
+}
+
+#[test]
 fn congestion_on_over_a_quarter_of_the_nodes_causes_no_reaction() {
     for limited_count in [3, 5] {
         check_loaded_fleet(|world| {

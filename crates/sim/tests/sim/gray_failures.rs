@@ -129,8 +129,13 @@ fn node_with_a_slow_disk_is_excluded_until_it_passes_a_probe() {
 }
 
 #[test]
-fn node_short_of_cpu_is_excluded_until_it_passes_a_probe() {
-    check_fault(Fault::CpuShortage, "round trips to it");
+fn node_short_of_cpu_stays_in_service_while_it_keeps_up() {
+    check_fleet(NODE_COUNT, |world| {
+        run_load(world, Some(Fault::CpuShortage), 10)?;
+        run_load(world, None, 1)?;
+        world.check_no_failure_handling()?;
+        world.check_no_error_within(MILLISECOND * 750)
+    });
 }
 
 #[test]

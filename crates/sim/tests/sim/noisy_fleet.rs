@@ -34,14 +34,14 @@ fn run_with_steal(
 }
 
 #[test]
-fn bursts_of_steal_on_all_nodes_exclude_only_a_node_that_stays_slow() {
+fn steal_excludes_no_node_that_keeps_up() {
     check_fleet(NODE_COUNT, |world| {
         run_with_steal(world, 20, (35, 5), None)?;
         run_with_steal(world, 10, (70, 5), None)?;
         run_with_steal(world, 40, (200, 5), None)?;
         world.check_no_failure_handling()?;
         run_with_steal(world, 15, (200, 5), Some(0))?;
-        assert_eq!(world.list_degraded_nodes(), ["node-0"]);
+        world.check_no_failure_handling()?;
         world.check_no_error_within(MILLISECOND * 1500)
     });
 }

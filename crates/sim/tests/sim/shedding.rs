@@ -5,7 +5,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use voldrain_api::NodeState;
 use voldrain_history::Operation;
-use voldrain_sim::{Failure, Settings, VolumeShape, World};
+use voldrain_sim::{Failure, Machine, Settings, VolumeShape, World};
 
 use crate::script::*;
 
@@ -21,6 +21,8 @@ const MAX_REQUESTS_IN_FLIGHT: usize = 1024;
 struct Fleet {
     world: World,
     request_count: usize,
+    /// It runs for 25 ms of every 300 ms.
+    starved_node: Option<usize>,
 }
 
 impl Fleet {
@@ -39,7 +41,7 @@ impl Fleet {
         });
         world.create_volumes(&Vec::from_iter(shapes))?;
         world.run_for(seconds(2))?;
-        let mut fleet = Self { world, request_count: 0 };
+        let mut fleet = Self { world, request_count: 0, starved_node: None };
         (0..NODE_COUNT).for_each(|node| fleet.set_capacity(node, 200));
         fleet.offer_load(3)?;
         Ok(fleet)
@@ -62,6 +64,9 @@ impl Fleet {
             let operation = [Operation::Write, Operation::Read][(turn + turn / rounds.len()) % 2];
             if self.world.count_requests_in_flight(0) < MAX_REQUESTS_IN_FLIGHT {
                 self.world.submit_request(0, volume, operation, (turn % 31) as u64);
+            }
+            if let Some(node) = self.starved_node {
+                self.world.set_paused(Machine::Node(node), step % 360 >= 30);
             }
             self.world.run_for(seconds(1) / REQUESTS_PER_SECOND as u32)?;
         }
@@ -110,6 +115,18 @@ fn slow_nodes_shed_their_targets_and_busiest_replicas() -> Outcome {
         );
         fleet.finish()
     })
+}
+
+#[test]
+fn node_that_rarely_gets_a_cpu_sheds_load() -> Outcome {
+    let mut fleet = start_fleet(true)?;
+    (0..NODE_COUNT).for_each(|node| fleet.set_capacity(node, 10_000));
+    fleet.starved_node = Some(0);
+    fleet.offer_load(6)?;
+    assert_eq!((fleet.list_shedding_nodes(), fleet.get_counts(0).0), (vec![0], 0));
+    fleet.starved_node = None;
+    fleet.world.set_paused(Machine::Node(0), false);
+    fleet.finish()
 }
 
 #[test]

@@ -24,7 +24,7 @@ define_schema! {
         1 => is_limited_to_disk: bool,
         2 => disk: Bytes,
         3 => probe_iops: u32,
-        4 => probe_cpu_percent: u32,
+        // Release 0.4.0 uses tag 4.
     }
 
     message Endpoint for control::Endpoint {
