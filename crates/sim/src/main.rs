@@ -42,9 +42,9 @@ struct Arguments {
     /// In place of a restore that is detected, delete the store and rebuild it from the nodes.
     #[arg(long)]
     rebuilds: bool,
-    /// Let every volume allow demotion.
-    #[arg(long)]
-    demotion: bool,
+    /// Whether the volumes allow demotion. By default they do in four seeds of five.
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    demotion: Option<bool>,
     /// Also create and delete snapshots, and check them on every replica.
     #[arg(long)]
     snapshots: bool,
@@ -93,11 +93,12 @@ fn main() -> ExitCode {
     let run_seed = |index| {
         let seed = arguments.first_seed.wrapping_add(index);
         CURRENT_SEED.set(Some(seed));
+        let settings = Settings::from_seed(seed);
         run(Settings {
             rebuilds_store: arguments.rebuilds,
-            allows_demotion: arguments.demotion,
+            allows_demotion: arguments.demotion.unwrap_or(settings.allows_demotion),
             snapshot_interval: arguments.snapshots.then_some(std::time::Duration::from_millis(300)),
-            ..Settings::from_seed(seed)
+            ..settings
         })
     };
     let results: Vec<_> = (0..arguments.seed_count).into_par_iter().map(run_seed).collect();
