@@ -52,6 +52,18 @@ pub struct Config {
     #[serde(skip)]
     pub max_transaction_record_bytes: usize,
     pub pacing: PacingConfig,
+    #[cfg(removable_safeguards)]
+    #[serde(skip)]
+    pub removed_safeguard: Option<Safeguard>,
+}
+
+/// The reconciler's part of `voldrain_replication::Safeguard`, which describes each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    SingleGrant,
+    ReportCounter,
+    InSyncDrop,
+    UncertainCopy,
 }
 
 impl Config {
@@ -62,6 +74,16 @@ impl Config {
     /// `uptime` is how long the controller has been listening for nodes when it wins the election.
     pub fn set_uptime(&mut self, uptime: Duration) {
         self.remaining_reconnection_delay = Self::MAX_RECONNECTION_DELAY.saturating_sub(uptime);
+    }
+
+    #[cfg(not(removable_safeguards))]
+    pub(crate) const fn has_safeguard(&self, _: Safeguard) -> bool {
+        true
+    }
+
+    #[cfg(removable_safeguards)]
+    pub(crate) fn has_safeguard(&self, safeguard: Safeguard) -> bool {
+        self.removed_safeguard != Some(safeguard)
     }
 }
 
@@ -84,6 +106,8 @@ impl Default for Config {
             upgrade_group_size: 10,
             max_transaction_record_bytes: 512 << 10,
             pacing: PacingConfig::default(),
+            #[cfg(removable_safeguards)]
+            removed_safeguard: None,
         }
     }
 }

@@ -3,9 +3,9 @@
 use voldrain_types::quorum::has_spare_member;
 use voldrain_types::{DemotionVerdict, Feature, LagReport, Member, NodeId, VolumeId};
 
-use crate::RecordKey;
 use crate::redundancy::is_member_leaving;
 use crate::state::{ClusterState, MoveReason, Priority, Volume};
+use crate::{RecordKey, Safeguard};
 
 /// Each costs two writes to the store.
 const DEFAULT_SETTINGS_PER_STEP: usize = 32;
@@ -36,8 +36,12 @@ fn can_grant(cluster: &ClusterState, volume: &Volume, report: &LagReport, node: 
         !cluster.is_disk_lost(member) && !cluster.nodes[&member.node].observed.is_shutdown_permitted
     };
     let is_needed_in_sync = is_needed_in_sync(cluster, volume, node);
+    let mut quorum = volume.get_quorum();
+    if !cluster.config.has_safeguard(Safeguard::SingleGrant) {
+        quorum.lagging_nodes = Some(&[]);
+    }
     report.membership_version == record.membership_version
-        && volume.get_quorum().can_demote(node, is_available)
+        && quorum.can_demote(node, is_available)
         && !volume.is_restoring()
         && !is_needed_in_sync
 }

@@ -70,6 +70,24 @@ pub enum Safeguard {
     TrustedAnswers,
     /// I4: a member is ready for its promotion only with every acknowledged entry.
     InSyncPromotion,
+    /// I9: when all members have answered, the logs that are not empty include an in-sync one or two required ones.
+    NonEmptyAnswers,
+    /// I9: a member is trusted only with every acknowledged entry.
+    InSyncTrust,
+    /// I11: an inherited lagging member is readmitted only with the first entry of the epoch.
+    FirstEntryReadmission,
+    /// I11: no member is demoted while another lags. The reconciler has the other half.
+    SingleGrant,
+    /// I5: the target's own session confirms each read, because a newer epoch that fences it stops the target.
+    LocalConfirmation,
+    /// I11: a node that follows a new leader closes its stream to the former one. The simulator removes it.
+    SingleLeaderStream,
+    /// I11: the leader ignores a report with an older counter. The reconciler has it, and the next two.
+    ReportCounter,
+    /// I3: a lagging member does not count among those that remain after a drop.
+    InSyncDrop,
+    /// `ok-to-stop` counts one copy fewer before a disk is erased, because its leader may be deposed.
+    UncertainCopy,
     /// I6: reads see the entries that are acknowledged and not committed.
     ReadOverlay,
     /// A skip replaces the replica's snapshots with those at its position.

@@ -9,8 +9,8 @@ use voldrain_reconciler::{
     Config, FleetMeasurements, Output, Reconciler, Record, RecordKey, StreamId, Transaction,
 };
 use voldrain_replication::Safeguard;
-use voldrain_types::Timestamp;
-use voldrain_types::control::ControllerMessage;
+use voldrain_types::control::{ControllerMessage, NodeMessage};
+use voldrain_types::{LagReport, Timestamp};
 
 use crate::network::{Machine, Message, Packet, Socket};
 use crate::process::{Environment, Process, Store, get_node_name};
@@ -36,6 +36,8 @@ pub struct ControllerProcess {
     pub store_outage_end: Timestamp,
     transaction: Option<(Timestamp, PendingTransaction)>,
     sockets: BTreeSet<Socket>,
+    /// See `World::repeat_first_lag_reports`.
+    pub first_lag_reports: Option<(Socket, Vec<LagReport>)>,
 }
 
 impl ControllerProcess {
@@ -51,6 +53,7 @@ impl ControllerProcess {
             store_outage_end: Timestamp::ZERO,
             transaction: None,
             sockets: BTreeSet::new(),
+            first_lag_reports: None,
         }
     }
 
@@ -95,6 +98,7 @@ impl ControllerProcess {
                 unix_time_at_origin_ms: UNIX_TIME_AT_START_MS,
                 is_cold_start: environment.control_plane_nodes.is_some()
                     && store.commit_count == self.commit_count_at_start,
+                removed_safeguard: environment.settings.removed_safeguard.and_then(find_reconciler_safeguard),
                 ..Config::default()
             };
             config.set_uptime(now - self.started_at);
@@ -165,6 +169,16 @@ impl ControllerProcess {
     }
 }
 
+fn find_reconciler_safeguard(safeguard: Safeguard) -> Option<voldrain_reconciler::Safeguard> {
+    Some(match safeguard {
+        Safeguard::SingleGrant => voldrain_reconciler::Safeguard::SingleGrant,
+        Safeguard::ReportCounter => voldrain_reconciler::Safeguard::ReportCounter,
+        Safeguard::InSyncDrop => voldrain_reconciler::Safeguard::InSyncDrop,
+        Safeguard::UncertainCopy => voldrain_reconciler::Safeguard::UncertainCopy,
+        _ => return None,
+    })
+}
+
 /// Changes a stored record so that a new leader acts as if it lacked `removed_safeguard`.
 fn remove_lag_knowledge(mut record: Record, removed_safeguard: Option<Safeguard>) -> Record {
     match (&mut record, removed_safeguard) {
@@ -185,6 +199,9 @@ impl Process for ControllerProcess {
         match packet {
             Packet::Accept(_) => _ = self.sockets.insert(socket),
             Packet::Data(Message::FromNode(message)) if self.sockets.contains(&socket) => {
+                if let NodeMessage::LagReports { reports } = &*message {
+                    self.first_lag_reports.get_or_insert_with(|| (socket, reports.clone()));
+                }
                 reconciler.handle_node_message(environment.now, StreamId(socket.0), *message);
             }
             Packet::Closed if self.sockets.remove(&socket) => {

@@ -233,6 +233,7 @@ impl Monitor {
             || format!("I3: too few required members in {record:?}"),
         );
         self.observe_rebuilds_in_place(&previous, &record);
+        self.observe_drops(&previous, &record);
         let is_new_epoch = record.epoch > previous.epoch;
         self.coverage.interrupted_fill_count += u64::from(is_new_epoch && previous.fill.is_some());
         self.coverage.switchover_count += u64::from(is_new_epoch && record.handoff_node.is_some());

@@ -35,6 +35,8 @@ pub struct Environment {
     pub withholds_store_positions: bool,
     /// Targets send no lineage to a member that skips, like those of release 0.2.0.
     pub omits_lineages: bool,
+    /// The nodes that start from now on declare their disks ephemeral.
+    pub has_ephemeral_disks: bool,
     /// If set, a controller that has seen no commit starts cold, and these nodes share machines with the control plane.
     pub control_plane_nodes: Option<Vec<usize>>,
 }

@@ -100,6 +100,7 @@ impl World {
                 command_results: BTreeMap::new(),
                 withholds_store_positions: false,
                 omits_lineages: false,
+                has_ephemeral_disks: false,
                 control_plane_nodes: None,
             },
             controllers: BTreeMap::new(),
@@ -376,6 +377,16 @@ impl World {
     /// Blocks the traffic from `source` to `destination`.
     pub fn block_traffic(&mut self, source: Machine, destination: Machine) {
         self.environment.network.blocked_pairs.insert((source, destination));
+    }
+
+    /// Blocks both directions of the connections that `initiator` opens to `acceptor`, and no others.
+    pub fn block_connections(&mut self, initiator: Machine, acceptor: Machine) {
+        self.environment.network.blocked_connections.insert((initiator, acceptor));
+    }
+
+    /// Loses every handoff request until the faults stop.
+    pub fn drop_handoffs(&mut self) {
+        self.environment.network.drops_handoffs = true;
     }
 
     /// Lets traffic pass in both directions between two machines.

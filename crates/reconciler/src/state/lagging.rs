@@ -10,6 +10,7 @@ use voldrain_types::quorum::{Quorum, has_spare_member};
 use voldrain_types::{Epoch, LagReport, NodeId, Timestamp, VolumeId, VolumeRecord};
 
 use super::{ClusterState, Volume};
+use crate::Safeguard;
 
 /// Some volume of a node lags most of the time, so what only predicts the future ignores a shorter demotion.
 const MIN_LASTING_LAG: Duration = Duration::from_secs(1);
@@ -87,6 +88,7 @@ impl ClusterState {
         let (record, previous) = (volume.get_record(), volume.observed.lag.as_ref());
         if (report.epoch, node, run) != (record.epoch, record.target_node, record.target_run)
             || previous.is_some_and(|lag| lag.epoch == report.epoch && lag.counter >= report.counter)
+                && self.config.has_safeguard(Safeguard::ReportCounter)
         {
             return false;
         }
@@ -115,7 +117,7 @@ impl ClusterState {
 
     /// Adds `node` to the set of a volume whose report was just recorded. Nothing has to be decided for that.
     pub fn record_grant(&mut self, id: VolumeId, node: NodeId) {
-        let now = self.now;
+        let (now, has_single_grant) = (self.now, self.config.has_safeguard(Safeguard::SingleGrant));
         let lag = self.observe_volume(id).lag.as_mut().expect("a report precedes each grant");
         if !lag.nodes.contains(&node) {
             lag.has_unseen_grant = lag.nodes.is_empty();
@@ -123,7 +125,7 @@ impl ClusterState {
             lag.since = now;
         }
         assert!(
-            lag.nodes.len() == 1,
+            lag.nodes.len() == 1 || !has_single_grant,
             "I11: volume {id} has the lagging members {:?} after a grant",
             lag.nodes
         );

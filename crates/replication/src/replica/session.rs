@@ -355,6 +355,8 @@ impl Replica {
     pub fn revoke_session(&mut self, context: &mut Context, revocation: Revocation) {
         if let Some(session) = self.session.take()
             && context.config.has_safeguard(Safeguard::SessionRevocation)
+            && (session.connection != ConnectionId::LOCAL
+                || context.config.has_safeguard(Safeguard::LocalConfirmation))
         {
             let body = SessionReply::Revoked(revocation);
             context.send_reply(

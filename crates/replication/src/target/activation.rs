@@ -156,7 +156,11 @@ impl Target {
         if !env.context.config.has_safeguard(Safeguard::TrustedAnswers) && logs.len() >= 2 {
             quorum_answers.iter_mut().for_each(|answer| (answer.is_trusted, answer.is_empty) = (true, false));
         }
-        let is_conclusive = self.get_choice_quorum(env).can_choose_log(&quorum_answers, have_all_answered);
+        let mut quorum = self.get_choice_quorum(env);
+        if have_all_answered && !env.context.config.has_safeguard(Safeguard::NonEmptyAnswers) {
+            quorum.lagging_nodes = Some(&[]);
+        }
+        let is_conclusive = quorum.can_choose_log(&quorum_answers, have_all_answered);
         // An old disk can have the latest epoch in its tail, and lack an entry that another member has committed.
         let candidates =
             answers.filter(|summary| !logs.iter().any(|(_, other)| summary.lacks_committed(other.committed)));

@@ -134,19 +134,25 @@ impl Target {
     fn accept_grant(&mut self, env: &TargetEnv, node: NodeId) {
         let (now, demotion) = (env.context.now, &mut self.demotion);
         assert!(
-            demotion.lagging_nodes.iter().all(|lagging| *lagging == node),
+            demotion.lagging_nodes.iter().all(|lagging| *lagging == node)
+                || !env.context.config.has_safeguard(Safeguard::SingleGrant),
             "I11: volume {} would demote node {node} while {:?} lag",
             self.record.name,
             demotion.lagging_nodes
         );
-        demotion.lagging_nodes = vec![node];
+        if !demotion.lagging_nodes.contains(&node) {
+            demotion.lagging_nodes.push(node);
+        }
         demotion.grant = Some(Grant { node, granted_at: now, changed_at: now });
     }
 
     /// Whether the rules allow requests to complete without the member on `node`, given a grant (I3, I10).
     fn may_demote(&self, env: &TargetEnv, node: NodeId) -> bool {
-        let context = &*env.context;
-        self.get_quorum().can_demote(node, |_| true)
+        let (context, mut quorum) = (&*env.context, self.get_quorum());
+        if !context.config.has_safeguard(Safeguard::SingleGrant) {
+            quorum.lagging_nodes = Some(&[]);
+        }
+        quorum.can_demote(node, |_| true)
             // Reads start with the acknowledgement of the first entry, and need every committed entry in the local replica.
             && self.members.get_local().is_some_and(|member| member.is_awaited() && member.is_complete())
             && context.lease.is_valid(context.now)
@@ -184,8 +190,9 @@ impl Target {
         };
         let delay = &mut self.demotion.delays[direction as usize];
         let Some(needed) = needed else { return *delay = None };
-        let positions =
-            self.members.iter_awaited().map(|member| (member, member.get_position(context, direction)));
+        let positions = (self.members.iter_awaited())
+            .filter(|member| !member.is_demoted || context.config.has_safeguard(Safeguard::SingleGrant))
+            .map(|member| (member, member.get_position(context, direction)));
         if delay.is_some_and(|delay| {
             positions
                 .clone()
@@ -217,7 +224,12 @@ impl Target {
             .for_each(|direction| self.track_delay(env.context, direction));
         let late_node =
             self.find_late_member(env.context).filter(|(_, due_at)| *due_at <= now).map(|(node, _)| node);
-        if let Some(grant) = self.demotion.grant {
+        let has_single_grant = env.context.config.has_safeguard(Safeguard::SingleGrant);
+        if let Some(grant) = self
+            .demotion
+            .grant
+            .filter(|grant| has_single_grant || late_node.is_none_or(|node| node == grant.node))
+        {
             self.update_grant_use(env, grant, late_node);
         } else if let Some(node) = late_node
             && self.demotion.requested_node != Some(node)
@@ -289,7 +301,10 @@ impl Target {
             true => self.activation.first_sequence.map(|first| first.max(self.log.acknowledged)),
             false => Some(self.log.committed.sequence),
         };
-        needed.is_some() && member.get_complete_sequence() >= needed
+        match needed {
+            Some(needed) => member.get_complete_sequence() >= Some(needed),
+            None => !context.config.has_safeguard(Safeguard::FirstEntryReadmission),
+        }
     }
 
     /// Removes the members from the lagging set that have no grant and lack nothing.

@@ -14,7 +14,7 @@ use super::log::Log;
 use crate::context::Context;
 use crate::flow::{Charge, Class, Resource, Turn};
 use crate::message::{Address, LogSummary, OpenMode, SessionId, SessionRequest};
-use crate::{ConnectionId, LinkClass, LinkKey, Output, Request};
+use crate::{ConnectionId, LinkClass, LinkKey, Output, Request, Safeguard};
 
 /// A store that takes its replicas in turn also commits small batches, so only a larger one shows that it does not.
 const MIN_BATCH_ENTRY_COUNT: usize = 16;
@@ -385,7 +385,10 @@ impl MemberState {
         if summary.is_resumed {
             return;
         }
-        let complete_at = log.get_last_position().sequence;
+        let complete_at = match env.context.config.has_safeguard(Safeguard::InSyncTrust) {
+            true => log.get_last_position().sequence,
+            false => log.committed.sequence,
+        };
         let mut positions = summary.tail_positions.iter().rev().chain([&summary.committed]);
         let shared = positions.find(|position| log.contains(**position));
         let request = if let Some(shared) = shared {

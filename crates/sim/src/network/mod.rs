@@ -38,7 +38,7 @@ pub enum Port {
     Nvme,
 }
 
-/// One end of a connection. The two ends differ in the lowest bit.
+/// One end of a connection. The two ends differ in the lowest bit, which is 0 for the initiator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Socket(pub u64);
 
@@ -113,6 +113,9 @@ pub struct Network {
     pub drops_copies: bool,
     /// Pairs of source and destination between which nothing passes.
     pub blocked_pairs: BTreeSet<(Machine, Machine)>,
+    /// Pairs of initiator and acceptor whose connections pass nothing.
+    pub blocked_connections: BTreeSet<(Machine, Machine)>,
+    pub drops_handoffs: bool,
     /// Machines whose replication and NVMe connections pass nothing.
     pub blocked_data_ports: BTreeSet<Machine>,
     /// Machines without power. They do not even refuse connections.
@@ -139,6 +142,8 @@ impl Network {
             scan_delay: Duration::ZERO,
             drops_copies: false,
             blocked_pairs: BTreeSet::new(),
+            blocked_connections: BTreeSet::new(),
+            drops_handoffs: false,
             blocked_data_ports: BTreeSet::new(),
             silent_machines: BTreeSet::new(),
             listening_machines: BTreeSet::new(),
@@ -266,6 +271,8 @@ impl Network {
     /// Removes every partition, and retransmits what they held.
     pub fn heal(&mut self) {
         self.blocked_pairs.clear();
+        self.blocked_connections.clear();
+        self.drops_handoffs = false;
         self.blocked_data_ports.clear();
         self.retransmit();
     }
@@ -305,6 +312,9 @@ impl Network {
             && matches!(scan.mode, voldrain_storage::ScanMode::Changes { .. })
             && (scan.max_bytes as usize) < voldrain_types::MAX_TRANSFER_BYTES
         {
+            return;
+        }
+        if self.drops_handoffs && matches!(packet, Packet::Data(Message::Request(Request::Handoff { .. }))) {
             return;
         }
         let mut transferred_at = self.reserve_bandwidth(socket, packet.get_size_bytes());
@@ -370,7 +380,9 @@ impl Network {
         let due_at = end.held_until.max(*arrival);
         let is_data_blocked = end.port != Port::Control
             && (self.blocked_data_ports.contains(&source) || self.blocked_data_ports.contains(&machine));
+        let connection = if socket.0 % 2 == 0 { (machine, source) } else { (source, machine) };
         let is_blocked = is_data_blocked
+            || self.blocked_connections.contains(&connection)
             || self.silent_machines.contains(&machine)
             || self.blocked_pairs.contains(&(source, machine));
         if self.now < due_at {

@@ -5,8 +5,9 @@ use voldrain_types::DemotionVerdict;
 
 use rand::Rng;
 use voldrain_node_core::{Config, Exit, NodeCore, Output, ShardCommand};
+use voldrain_replication::Safeguard;
 use voldrain_types::RunId;
-use voldrain_types::control::Endpoint;
+use voldrain_types::control::{Endpoint, NodeMessage};
 
 use super::shard::ShardMessage;
 use super::{NodeDisk, NodeProcess, SocketRole};
@@ -33,7 +34,7 @@ pub(super) fn create_core(
         controllers: controllers.collect(),
         // A scenario ends a shutdown that takes too long by killing the node.
         shutdown_timeout: Duration::MAX,
-        has_ephemeral_disks: false,
+        has_ephemeral_disks: environment.has_ephemeral_disks,
         random_seed: environment.random.random(),
     };
     NodeCore::new(config, vec![disk.identity.clone()], disk.inventory.clone())
@@ -62,13 +63,25 @@ impl NodeProcess {
                 Output::Transmit(stream) => {
                     let statistics = self.build_statistics();
                     for message in self.core.take_messages(stream, || Some(statistics)) {
-                        let message = Message::FromNode(Box::new(message));
-                        environment.network.send(self.control_sockets[&stream], message);
+                        let is_request = matches!(&message, NodeMessage::LagReports { reports }
+                            if reports.iter().any(|report| report.requested_node.is_some()));
+                        let former_socket = self.former_control_socket.filter(|_| is_request);
+                        former_socket.inspect(|socket| {
+                            _ = self.sockets.insert(*socket, SocketRole::FormerControl(stream))
+                        });
+                        let socket = former_socket.unwrap_or(self.control_sockets[&stream]);
+                        environment.network.send(socket, Message::FromNode(Box::new(message)));
                     }
                 }
                 Output::Close(stream) => {
                     let socket = self.control_sockets.remove(&stream).expect("a stream is closed once");
-                    if self.sockets.remove(&socket).is_some() {
+                    let is_kept =
+                        environment.settings.removed_safeguard == Some(Safeguard::SingleLeaderStream);
+                    if self.sockets.remove(&socket).is_none() {
+                        continue;
+                    } else if is_kept && self.former_control_socket.is_none() {
+                        self.former_control_socket = Some(socket);
+                    } else {
                         environment.network.close(socket);
                     }
                 }

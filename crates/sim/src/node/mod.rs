@@ -17,6 +17,7 @@ use voldrain_node_core::{NodeCore, StreamId};
 use voldrain_nvme::server as nvme;
 use voldrain_replication::message::{Address, SessionId};
 use voldrain_replication::{ConnectionId, LinkKey, ReplicationConfig};
+use voldrain_types::control::ControllerMessage;
 use voldrain_types::{DiskKey, NodeId, ReplicaId, ReplicaStatus, RunId, Timestamp};
 
 pub use self::additional_disks::{AdditionalDevice, get_disk_path};
@@ -29,6 +30,8 @@ use crate::process::{Environment, Process};
 
 enum SocketRole {
     Control(StreamId),
+    /// `NodeProcess::former_control_socket`, whose verdicts count like those on this stream.
+    FormerControl(StreamId),
     /// This and the following have the index of their shard.
     Link(usize, LinkKey),
     Inbound(usize),
@@ -60,6 +63,8 @@ pub struct NodeProcess {
     peers: BTreeMap<NodeId, Machine>,
     core: NodeCore,
     control_sockets: BTreeMap<StreamId, Socket>,
+    /// Without `Safeguard::SingleLeaderStream`, the stream to the former leader, which gets the requests for demotions.
+    former_control_socket: Option<Socket>,
     pub is_shutdown_requested: bool,
     pub is_shutdown_permitted: bool,
     pub should_restart: bool,
@@ -106,6 +111,7 @@ impl NodeProcess {
             sockets: BTreeMap::new(),
             peers: BTreeMap::new(),
             control_sockets: BTreeMap::new(),
+            former_control_socket: None,
             is_shutdown_requested: false,
             is_shutdown_permitted: false,
             should_restart: false,
@@ -173,6 +179,12 @@ impl Process for NodeProcess {
                 self.shards[*shard].core.replicator.handle_link_up(now, *key)
             }
             (Packet::Data(Message::FromController(message)), Some(SocketRole::Control(stream))) => {
+                self.core.handle_message(now, *stream, *message);
+                self.drain_core(environment);
+            }
+            (Packet::Data(Message::FromController(message)), Some(SocketRole::FormerControl(stream)))
+                if matches!(*message, ControllerMessage::DemotionVerdicts { .. }) =>
+            {
                 self.core.handle_message(now, *stream, *message);
                 self.drain_core(environment);
             }

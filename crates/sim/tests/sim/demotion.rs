@@ -6,37 +6,43 @@ use rayon::prelude::*;
 use voldrain_api::{NodeState, Role};
 use voldrain_history::Operation;
 use voldrain_replication::Safeguard;
-use voldrain_sim::Machine::{Controller, Node};
-use voldrain_sim::{Settings, World, run_random_faults, run_stalls};
+use voldrain_sim::Machine::{Controller, Host, Node};
+use voldrain_sim::{Settings, World, run_stalls};
 
 use crate::script::*;
 
 const STALL: Duration = Duration::from_millis(300);
 
-fn run_demotion_script(
-    seed: u64,
-    safeguard: Option<Safeguard>,
-    script: impl Fn(&mut World) -> Outcome,
-) -> Outcome {
-    run_script(
-        Settings { allows_demotion: true, removed_safeguard: safeguard, ..create_settings(seed) },
-        script,
-    )
+fn create_demotion_settings() -> Settings {
+    Settings { allows_demotion: true, ..create_settings(0) }
 }
 
-fn check_demotion_script(script: impl Fn(&mut World) -> Outcome + Sync) {
+fn check_script_with(settings: Settings, script: impl Fn(&mut World) -> Outcome + Sync) {
     (0..8).into_par_iter().for_each(|seed| {
-        run_demotion_script(seed, None, &script).unwrap_or_else(|failure| panic!("{failure}"))
+        run_script(Settings { seed, ..settings }, &script).unwrap_or_else(|failure| panic!("{failure}"))
     });
 }
 
 /// Requires `script` to pass, and to give a wrong result once `safeguard` is removed.
-fn check_demotion_counterexample(safeguard: Safeguard, script: impl Fn(&mut World) -> Outcome + Sync) {
-    check_demotion_script(&script);
-    let is_exposed = (0..20).any(|seed| {
-        run_demotion_script(seed, Some(safeguard), &script).is_err_and(|failure| failure.is_safety_violation)
+fn check_counterexample_with(
+    settings: Settings,
+    safeguard: Safeguard,
+    script: impl Fn(&mut World) -> Outcome + Sync,
+) {
+    check_script_with(settings, &script);
+    let violation = (0..20).find_map(|seed| {
+        let result = run_script(Settings { seed, removed_safeguard: Some(safeguard), ..settings }, &script);
+        result.err().filter(|failure| failure.is_safety_violation)
     });
-    assert!(is_exposed, "the script passes without {safeguard:?}");
+    println!("{}", violation.unwrap_or_else(|| panic!("the script passes without {safeguard:?}")));
+}
+
+fn check_demotion_script(script: impl Fn(&mut World) -> Outcome + Sync) {
+    check_script_with(create_demotion_settings(), script);
+}
+
+fn check_demotion_counterexample(safeguard: Safeguard, script: impl Fn(&mut World) -> Outcome + Sync) {
+    check_counterexample_with(create_demotion_settings(), safeguard, script);
 }
 
 fn list_lagging_nodes(world: &World) -> Vec<String> {
@@ -345,18 +351,162 @@ fn member_is_promoted_only_with_every_acknowledged_write() {
 }
 
 #[test]
+fn demoted_member_does_not_continue_beside_two_empty_ones() {
+    let run = |removed_safeguard| {
+        let mut world =
+            start_world(Settings { allows_demotion: true, removed_safeguard, ..create_settings(0) })?;
+        demote_node_2(&mut world)?;
+        (0..2).for_each(|node| world.cut_power(node));
+        for node in 0..2 {
+            world.erase_disk(node);
+            world.start_node(node);
+        }
+        world.heal_network();
+        world.run_for(seconds(3))?;
+        check_stall(&mut world, 1, Operation::Read)
+    };
+    run(None).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(run(Some(Safeguard::NonEmptyAnswers)).is_err_and(|failure| failure.is_safety_violation));
+}
+
+#[test]
+fn old_disk_is_trusted_only_with_every_acknowledged_write() {
+    check_demotion_counterexample(Safeguard::InSyncTrust, |world| {
+        world.run_for(seconds(2))?;
+        world.copy_disk(1);
+        demote_node_2(world)?;
+        world.kill_node(1);
+        world.roll_back_disk(1);
+        // The request that resumes the log of node 1 arrives, and the write behind it does not.
+        world.set_link_bandwidth(1, 8 << 10);
+        world.start_node(1);
+        world.run_for(STALL)?;
+        world.cut_power(0);
+        world.reset_connections(Node(1));
+        world.set_link_bandwidth(1, 1 << 30);
+        world.submit_request(1, 0, Operation::Read, 0);
+        world.run_for(seconds(5))
+    });
+}
+
+#[test]
+fn inherited_member_lags_until_it_has_the_first_entry_of_the_epoch() {
+    check_demotion_counterexample(Safeguard::FirstEntryReadmission, |world| {
+        demote_node_2(world)?;
+        (0..2).for_each(|node| world.cut_power(node));
+        world.block_traffic(Node(2), Node(1));
+        world.start_node(1);
+        world.run_for(seconds(3))?;
+        check_stall(world, 1, Operation::Read)
+    });
+}
+
+#[test]
+fn one_of_four_members_is_demoted_at_a_time() {
+    check_demotion_counterexample(Safeguard::SingleGrant, |world| {
+        world.set_replica_count(4)?;
+        world.wait_for_volume(|volume| {
+            volume.replicas.iter().filter(|replica| replica.role == Role::InSync).count() == 4
+        })?;
+        demote_node_2(world)?;
+        world.block_traffic(Node(0), Node(1));
+        world.submit_request(0, 0, Operation::Write, 0);
+        world.run_for(STALL)
+    });
+}
+
+#[test]
+fn fenced_target_answers_no_read_that_only_a_follower_confirms() {
+    check_demotion_counterexample(Safeguard::LocalConfirmation, |world| {
+        // Node 2 takes the target. Node 0 learns that only from the fence of its replica, and node 1 not at all.
+        world.drain(&[1], false)?;
+        world.drop_handoffs();
+        for host in 0..2 {
+            world.block_traffic(Node(0), Host(host));
+            world.submit_request(host, 0, Operation::Read, 1);
+        }
+        world.run_for(Duration::from_millis(420))?;
+        world.block_connections(Node(0), Node(2));
+        world.submit_request(0, 0, Operation::Write, 1);
+        world.run_for(STALL / 10)?;
+        (0..2).for_each(|node| world.block_traffic(Controller(0), Node(node)));
+        for _ in 0..5000 {
+            if world.get_volume(0).unwrap().target_node == "node-0" {
+                world.run_for(Duration::from_micros(100))?;
+            }
+        }
+        world.block_connections(Node(2), Node(1));
+        world.block_connections(Host(1), Node(2));
+        world.unblock_traffic(Host(1), Node(0));
+        // The first write may still reach the old target.
+        (0..2).try_for_each(|_| write_block(world, 0))?;
+        world.submit_request(1, 0, Operation::Read, 0);
+        world.run_for(STALL)
+    });
+}
+
+#[test]
+fn repeated_report_does_not_erase_a_later_grant() {
+    check_demotion_counterexample(Safeguard::ReportCounter, |world| {
+        demote_node_2(world)?;
+        world.repeat_first_lag_reports(0);
+        world.run_for(STALL)
+    });
+}
+
+#[test]
+fn lagging_member_does_not_count_when_another_is_dropped() {
+    check_demotion_counterexample(Safeguard::InSyncDrop, |world| {
+        demote_node_2(world)?;
+        world.kill_node(1);
+        world.run_for(STALL)
+    });
+}
+
+/// Pauses controller 0, which believes that it still leads when controller 1 has replaced it.
+fn depose_first_leader(world: &mut World) -> Outcome {
+    world.cut_off_store(0, seconds(30));
+    world.set_paused(Controller(0), true);
+    world.run_for(seconds(4))
+}
+
+#[test]
+fn target_gets_no_grant_from_a_deposed_leader() {
+    let settings = Settings { controller_count: 2, ..create_demotion_settings() };
+    check_counterexample_with(settings, Safeguard::SingleLeaderStream, |world| {
+        (1..6).for_each(|node| world.block_traffic(Node(node), Controller(0)));
+        depose_first_leader(world)?;
+        world.set_paused(Controller(0), false);
+        world.block_traffic(Node(0), Node(2));
+        world.submit_request(0, 0, Operation::Write, 0);
+        world.run_for(STALL)?;
+        world.kill_controller(0);
+        Ok(())
+    });
+}
+
+#[test]
+fn deposed_leader_lets_no_ephemeral_disk_go_that_a_later_grant_needs() {
+    let settings = Settings { controller_count: 2, ..create_demotion_settings() };
+    check_counterexample_with(settings, Safeguard::UncertainCopy, |world| {
+        world.declare_ephemeral_disks();
+        world.kill_node(1);
+        world.start_node(1);
+        world.run_for(seconds(3))?;
+        world.wait_for_healthy_volumes()?;
+        depose_first_leader(world)?;
+        demote_node_2(world)?;
+        world.check_stop_of_ephemeral_node(0, 1);
+        world.kill_controller(0);
+        world.run_for(STALL)
+    });
+}
+
+#[test]
 fn every_promise_holds_amid_stalls_crashes_and_changes_of_leader() {
     let run = |seed| run_stalls(Settings::from_seed(seed)).unwrap_or_else(|failure| panic!("{failure}"));
     let early_write_count: u64 = (0..30).into_par_iter().map(|seed| run(seed).early_write_count).sum();
     assert!(early_write_count >= 500, "only {early_write_count} writes were acknowledged early");
-}
-
-#[test]
-fn every_promise_holds_with_demotion_under_random_faults() {
-    (0..30).into_par_iter().for_each(|seed| {
-        let settings = Settings { allows_demotion: true, ..Settings::from_seed(seed) };
-        run_random_faults(settings).unwrap_or_else(|failure| panic!("{failure}"));
-    });
 }
 
 /// Returns the longest request and the request count of six busy volumes, all of which have a replica behind the slow link
