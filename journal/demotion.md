@@ -161,7 +161,7 @@ Turning it on failed 25 existing tests. Most counted deltas or expected a wait. 
 
 ## The wrong variants in the simulator
 
-The design's model has 25 wrong variants. Each row names the `Safeguard` whose removal a test detects, or says why the simulator has none.
+The design's model has 25 wrong variants. Each row names the `Safeguard` whose removal a script detects.
 
 | Variants | In the simulator |
 |---|---|
@@ -176,15 +176,24 @@ The design's model has 25 wrong variants. Each row names the `Safeguard` whose r
 | Disallow demotion while a member lags | The code allows that and records the set. `RecordedLag` removes the record's set |
 | Promote at the committed position | `InSyncPromotion` |
 | No overlay; no confirmation (2) | `ReadOverlay`; `ReadConfirmation` |
-| The leader accepts an older counter | Not expressible: a stream keeps its order, and a new stream closes the old one. A test of the reconciler sends such a report |
-| Two grants | Not by one switch: the target and the leader both refuse the second. Each has a test |
-| Readmit before the epoch's first entry | Not by one switch: a member has no position until it is complete, which includes that entry |
-| Only followers confirm a read | Not observable: the fence of the local replica stops its target in the same step |
-| A drop counts a lagging member | It loses no write, because the drop records the set. It leaves too few copies, which a test of the reconciler checks |
-| Return to an older leader | Not expressible: a node closes its other streams, and a deposed leader cannot commit the admission of a new one |
-| Believe a deposed leader | It concerns an operator's query, which the simulator does not record |
 | Any two answers | `TrustedAnswers` |
-| All answer and not all are empty; trust at the committed position (2) | **No switch yet.** The first needs two lost disks, for which the simulator accepts any loss, and the second an old disk and a crash in the middle of a resume. Only the model exposes them |
+| All answer, and not all are empty | `NonEmptyAnswers`: a stale read |
+| Trust at the committed position | `InSyncTrust`: a stale read. A slow link separates the request that resumes an old disk's log from the write behind it |
+| Readmit before the epoch's first entry | `FirstEntryReadmission` |
+| Two grants | `SingleGrant`, with four replicas |
+| Only followers confirm a read | `LocalConfirmation`: a stale read |
+| A drop counts a lagging member | `InSyncDrop`. It loses no write, because the drop records the set. The monitor finds fewer than `min_copies` required members with the write |
+| The leader accepts an older counter | `ReportCounter`. The script repeats a report, which TCP never does |
+| Return to an older leader | `SingleLeaderStream`: the simulated node keeps its first stream, and sends its requests there |
+| Believe a deposed leader | `UncertainCopy`: a paused leader lets an ephemeral disk go after its successor's grant, which leaves one copy |
+
+The last seven were first judged inexpressible, which was wrong. Most have several defences in the code, so their switch removes more than one check:
+
+- A second grant is refused by the target and by the leader, and no member counts as late while a demoted one is behind too. Its switch has six sites.
+- A first switch for the older leader let a deposed leader admit a node without a commit, and exposed nothing. A node also refuses a snapshot whose revision is below its own.
+- The own session confirms a read by stopping its target when it is fenced. The script needs a new target on the demoted member, a lost handoff, and a follower and an old target that both miss the new record.
+
+Four switches are in the leader, so the simulator compiles the reconciler a second time.
 
 ## A stalled target
 
