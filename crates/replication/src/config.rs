@@ -72,6 +72,8 @@ pub enum Safeguard {
     InSyncPromotion,
     /// I9: when all members have answered, the logs that are not empty include an in-sync one or two required ones.
     NonEmptyAnswers,
+    /// I9: a log is chosen only beside a complete member that has all the entries which the others have committed.
+    CompleteCandidate,
     /// I9: a member is trusted only with every acknowledged entry.
     InSyncTrust,
     /// I11: an inherited lagging member is readmitted only with the first entry of the epoch.

@@ -164,8 +164,13 @@ impl Target {
         // An old disk can have the latest epoch in its tail, and lack an entry that another member has committed.
         let candidates =
             answers.filter(|summary| !logs.iter().any(|(_, other)| summary.lacks_committed(other.committed)));
-        let Some(source) =
-            candidates.max_by_key(|summary| summary.get_last_position()).filter(|_| is_conclusive)
+        // Such a disk is no evidence that an incomplete member has kept the end of its log.
+        let has_complete_candidate = candidates.clone().any(|summary| !summary.has_gaps)
+            || !self.record.is_initialized()
+            || !env.context.config.has_safeguard(Safeguard::CompleteCandidate);
+        let Some(source) = candidates
+            .max_by_key(|summary| summary.get_last_position())
+            .filter(|_| is_conclusive && has_complete_candidate)
         else {
             return;
         };

@@ -4,6 +4,7 @@ use voldrain_api::{NodeState, Role, VolumeHealth};
 use voldrain_disk_io::{AccessKind, Fault};
 use voldrain_engine::FileLocation;
 use voldrain_history::Operation;
+use voldrain_replication::Safeguard;
 use voldrain_sim::{Settings, World};
 
 use crate::script::*;
@@ -241,4 +242,26 @@ fn copies_that_waited_for_a_removed_disk_block_no_other_catch_up() -> Outcome {
         world.set_mounted(2, 0, true);
         world.check_recovery()
     })
+}
+
+#[test]
+fn old_disk_does_not_vouch_for_a_member_whose_log_is_unreadable() {
+    let run = |removed_safeguard| {
+        let mut world = start_world(Settings { node_count: 3, removed_safeguard, ..create_settings(0) })?;
+        world.copy_disk(0);
+        write_blocks(&mut world, 0..4)?;
+        world.run_for(seconds(2))?;
+        // The checkpoint of node 1 has what the dropped replica on node 2 has, which can therefore supply its blocks.
+        world.evict_caches(1);
+        world.kill_node(2);
+        write_blocks(&mut world, 0..4)?;
+        world.cut_power(0);
+        world.roll_back_disk(0);
+        world.restart_with_unreadable_log(1);
+        [0, 2].into_iter().for_each(|node| world.start_node(node));
+        world.run_for(seconds(5))?;
+        check_stall(&mut world, 1, Operation::Read)
+    };
+    run(None).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(run(Some(Safeguard::CompleteCandidate)).is_err_and(|failure| failure.is_safety_violation));
 }
