@@ -171,6 +171,10 @@ impl Credits {
         self.windows.get(&resource)?.get_stall_start()
     }
 
+    pub fn is_recovering_from_stall(&self, now: Timestamp, resource: Resource) -> bool {
+        self.windows.get(&resource).is_some_and(|window| now < window.recovery_end)
+    }
+
     /// Returns the mean latencies of the resource's last two rounds, oldest first.
     pub fn get_round_latencies(&self, resource: Resource) -> [Duration; 2] {
         self.windows.get(&resource).map_or_else(Default::default, |window| window.round_latencies)

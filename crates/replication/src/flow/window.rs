@@ -32,6 +32,9 @@ const MIN_SUSTAINED_LATENCY: Duration = Duration::from_micros(2500);
 /// The window of this shard's own disk, which all its targets share, allows this rate at any latency up to
 /// `MAX_QUEUE_DELAY`. A disk that is slow at a lower rate is kept busy by others, and a smaller window would not help.
 const MIN_LOCAL_BYTES_PER_SECOND: f64 = 12e6;
+/// A gap in the progress of this many usual latencies leaves a backlog, which gets a fraction of that time to clear.
+const LONG_STALL_FACTOR: u32 = 8;
+const RECOVERY_DIVISOR: u32 = 2;
 
 /// The part of a window that a request counts against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +100,8 @@ pub(crate) struct Window {
     /// The mean latencies of the last two rounds, oldest first.
     pub(super) round_latencies: [Duration; 2],
     last_progress_at: Timestamp,
+    /// Until then the receiver may be working off what has queued up during a stall.
+    pub(super) recovery_end: Timestamp,
     /// The latest period with heavy requests in flight, apart from gaps up to `MAX_HEAVY_GAP`.
     heavy_period: Range<Timestamp>,
     contended_until: Timestamp,
@@ -120,6 +125,7 @@ impl Window {
             round: Round::default(),
             round_latencies: Default::default(),
             last_progress_at: Timestamp::ZERO,
+            recovery_end: Timestamp::ZERO,
             heavy_period: Range::default(),
             contended_until: Timestamp::ZERO,
             saturated_until: Timestamp::ZERO,
@@ -237,7 +243,10 @@ impl Window {
             charge.cost_bytes,
             flight_bytes,
         );
-        self.last_progress_at = now;
+        let gap = now.saturating_sub(std::mem::replace(&mut self.last_progress_at, now));
+        if gap > self.round_latencies[0].max(self.round_latencies[1]) * LONG_STALL_FACTOR {
+            self.recovery_end = self.recovery_end.max(now + gap / RECOVERY_DIVISOR);
+        }
         if charge.class == Class::Heavy {
             self.heavy_period.end = now;
         }

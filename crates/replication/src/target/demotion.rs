@@ -172,7 +172,8 @@ impl Target {
         let late_writer = write_delay.and_then(|Delay { node, since, .. }| {
             let member = self.members.iter().find(|member| member.record.node == node)?;
             let stall_time = if member.is_complete() { member.find_stall_time(context, delay) } else { None };
-            Some((node, (since + delay).max(stall_time.unwrap_or_default())))
+            // A stall that the writes of other volumes have shown for long needs no further proof.
+            Some((node, stall_time.map_or(since + delay, |time| (since + delay).clamp(time, time + delay))))
         });
         let stalls = (self.members.iter_awaited().filter(|_| is_blocked))
             .filter_map(|member| Some((member.record.node, member.find_stall_time(context, delay)?)));

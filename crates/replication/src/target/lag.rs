@@ -54,8 +54,11 @@ impl MemberState {
     }
 
     /// Returns when the member will have stalled, unless its disk finishes an entry of any volume, or its link delivers
-    /// a reply, before then. `None` if it owes neither.
+    /// a reply, before then. `None` if it owes neither. A long stall lasts while its backlog clears.
     pub(super) fn find_stall_time(&self, context: &Context, min_duration: Duration) -> Option<Timestamp> {
+        if context.credits.is_recovering_from_stall(context.now, self.get_resource()) {
+            return Some(context.now);
+        }
         let link_start = self.link.and_then(|key| context.links.get_wait_start(key));
         let start =
             context.credits.get_stall_start(self.get_resource()).into_iter().chain(link_start).min()?;

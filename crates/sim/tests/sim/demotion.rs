@@ -103,6 +103,31 @@ fn stall_of_the_disk_of_the_target_is_masked() {
 }
 
 #[test]
+fn backlog_that_a_stall_leaves_on_a_busy_disk_is_masked() {
+    const VOLUME_COUNT: usize = 60;
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = World::new(Settings { seed, ..create_demotion_settings() });
+        let shapes =
+            Vec::from_iter((0..VOLUME_COUNT).map(|index| create_shape(&[index % 2, 1 - index % 2, 2])));
+        world.create_volumes(&shapes).unwrap();
+        world.run_for(seconds(3)).unwrap();
+        world.set_disk_bandwidth(2, 48 << 20);
+        for step in 0..600 {
+            world.set_disk_hung(2, (200..350).contains(&step));
+            world.submit_request(
+                0,
+                step * step / 7 % VOLUME_COUNT,
+                Operation::Write,
+                step as u64 % BLOCK_COUNT,
+            );
+            world.run_for(Duration::from_millis(2)).unwrap();
+        }
+        world.wait_for_idle_hosts().unwrap();
+        world.check_no_error_within(Duration::from_millis(20)).unwrap();
+    });
+}
+
+#[test]
 fn writes_wait_for_a_late_member_without_a_leader() {
     check_demotion_script(|world| {
         world.kill_controller(0);
