@@ -101,6 +101,12 @@ impl World {
         );
     }
 
+    /// Passes all that a host sends through one queue, like `set_egress_bandwidth`.
+    pub fn set_host_bandwidth(&mut self, index: usize, bytes_per_second: u64) {
+        let queue = InterfaceQueue::new(bytes_per_second, Duration::MAX);
+        self.environment.network.egress_queues.insert(Machine::Host(index), queue);
+    }
+
     fn iter_queues(&mut self) -> impl Iterator<Item = &mut InterfaceQueue> {
         let network = &mut self.environment.network;
         network.egress_queues.values_mut().chain(network.ingress_queues.values_mut())

@@ -97,6 +97,7 @@ impl Association {
     pub(super) fn send_keep_alive(&mut self, shared: &mut Shared) {
         if !self.has_admin_command(Purpose::KeepAlive) {
             self.last_keep_alive_at = shared.now;
+            self.round_trips.pending_since = Some(shared.now);
             self.send_admin(shared, Purpose::KeepAlive, Operation::KeepAlive);
         }
     }

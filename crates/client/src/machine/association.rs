@@ -10,6 +10,7 @@ use voldrain_nvme::codec::{self, BlockRange, Status};
 use voldrain_types::Timestamp;
 
 use super::admin::Purpose;
+use super::congestion::RoundTrips;
 use super::discovery::DiscoveredPort;
 use super::namespaces::Namespaces;
 use super::node_clock::NodeClock;
@@ -77,6 +78,7 @@ pub(super) struct Association {
     pub(super) next_keep_alive_at: Option<Timestamp>,
     pub(super) last_keep_alive_at: Timestamp,
     pub(super) silence_threshold: SilenceThreshold,
+    pub(super) round_trips: RoundTrips,
     /// `None` for a target that does not report its clock.
     node_clock: Option<NodeClock>,
     pub(super) discovery_log_bytes: usize,
@@ -104,6 +106,7 @@ impl Association {
             next_keep_alive_at: None,
             last_keep_alive_at: Timestamp::ZERO,
             silence_threshold: SilenceThreshold::default(),
+            round_trips: RoundTrips::default(),
             node_clock: None,
             discovery_log_bytes: 0,
             is_discovery_log_stale: false,
@@ -207,7 +210,9 @@ impl Association {
             Purpose::AnaLog { serial } => self.apply_ana_log(shared, serial, &data),
             Purpose::DiscoveryLog => self.apply_discovery_log(shared, &data),
             Purpose::KeepAlive => {
-                self.silence_threshold.record_round_trip(shared.now, shared.now - self.last_keep_alive_at);
+                let round_trip = shared.now - self.last_keep_alive_at;
+                self.silence_threshold.record_round_trip(shared.now, round_trip);
+                self.round_trips.record_round_trip(shared.now, round_trip);
                 Ok(())
             }
         }
@@ -260,8 +265,9 @@ impl Association {
     }
 
     fn get_failure_deadline(&self, shared: &Shared) -> Option<Timestamp> {
-        let admin_deadline =
-            self.get_oldest_admin_time().map(|sent_at| sent_at + shared.settings.config.admin_timeout);
+        let admin_deadline = self
+            .get_oldest_admin_time()
+            .map(|sent_at| sent_at + shared.congestion.extend_timeout(shared.settings.config.admin_timeout));
         self.iter_queues().filter_map(|queue| queue.setup_deadline).chain(admin_deadline).min()
     }
 

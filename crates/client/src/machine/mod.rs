@@ -17,6 +17,7 @@
 
 mod admin;
 mod association;
+mod congestion;
 mod discovery;
 mod namespaces;
 mod node_clock;
@@ -105,6 +106,7 @@ struct Shared {
     statistics: HostStatistics,
     /// The offset of this host's Keep Alive tick, which spreads the ticks of many hosts.
     keep_alive_phase: Timestamp,
+    congestion: congestion::HostCongestion,
     /// The latest subsystem that has admitted this host. It refuses the host for good once another has taken over.
     admitting_subsystem: Option<Arc<str>>,
 }
@@ -154,6 +156,7 @@ impl HostMachine {
                 notices: VecDeque::new(),
                 statistics: HostStatistics::default(),
                 keep_alive_phase,
+                congestion: Default::default(),
                 admitting_subsystem: None,
             },
             peers: Slab::new(),

@@ -95,7 +95,9 @@ impl Queue {
             connection,
             transmitter: Transmitter::new(connection),
             // A fresh attempt finds a rebooted node sooner than the kernel's SYN retransmissions.
-            setup_deadline: Some(shared.now + shared.settings.config.max_reconnect_interval),
+            setup_deadline: Some(
+                shared.now + shared.congestion.extend_timeout(shared.settings.config.max_reconnect_interval),
+            ),
             max_capsule_data_bytes: ADMIN_CAPSULE_DATA_BYTES,
             should_force_unit_access: false,
             decoder: Decoder::new(Sender::Controller, MAX_RECEIVE_BYTES),
@@ -106,7 +108,8 @@ impl Queue {
     }
 
     pub fn send_initialization(&mut self, shared: &mut Shared) {
-        self.setup_deadline = Some(shared.now + shared.settings.config.admin_timeout);
+        self.setup_deadline =
+            Some(shared.now + shared.congestion.extend_timeout(shared.settings.config.admin_timeout));
         let parameters = ConnectionParameters { digests: get_digests(shared), alignment: 0, limit: 0 };
         self.transmitter.push_pdu(shared, Pdu::InitializeRequest(parameters));
     }

@@ -79,7 +79,7 @@ struct Lane {
     /// The peer in whose `blocked_lanes` this lane is.
     blocking_peer: Option<usize>,
     completed_at: Timestamp,
-    /// Set from a node's pushback until the lane's backlog is gone. A returned command loses its turn on the node, so
+    /// Set from a node's pushback, or from the host's congestion, until the lane's backlog is gone. A returned command loses its turn on the node, so
     /// the backlog waits here, in order, and a request times out only if the lane stops moving.
     max_in_flight_count: Option<usize>,
 }
@@ -187,6 +187,11 @@ impl HostMachine {
         let request_index =
             self.requests.insert(Request { tag, lane, operation, submitted_at, dispatch: None });
         self.get_lane(lane).waiting.push_back(request_index);
+        // A backlog behind the host's limit must not time out while it moves.
+        if self.shared.congestion.max_lane_depth.is_some() {
+            let queue_depth = self.shared.settings.config.queue_depth.into();
+            self.get_lane(lane).max_in_flight_count.get_or_insert(queue_depth);
+        }
         self.schedule_request_check();
         self.dispatch_lane(lane);
         Ok(())
@@ -218,6 +223,7 @@ impl HostMachine {
         let slot_count = if in_flight_count < BUSY_LANE_COMMAND_COUNT { depth } else { depth - depth / 4 };
         association.get_io_command_count() < slot_count
             && lane.max_in_flight_count.is_none_or(|max_count| in_flight_count < max_count)
+            && self.shared.congestion.max_lane_depth.is_none_or(|max_count| in_flight_count < max_count)
             && (!key.is_large()
                 || in_flight_count == 0
                 || peer.large_bytes_in_flight < MAX_LARGE_BYTES_IN_FLIGHT

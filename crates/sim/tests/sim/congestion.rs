@@ -194,6 +194,25 @@ fn senders_keep_the_inbound_queue_of_a_congested_receiver_short() {
     });
 }
 
+#[test]
+fn congested_host_keeps_its_queue_short_and_moves_no_target() {
+    check_loaded_fleet(|world| {
+        // The host's 512 writes in flight would fill the queue for 7 s.
+        world.set_host_bandwidth(0, BYTES_PER_SECOND);
+        offer_load(world, 8)?;
+        world.take_max_queue_delay();
+        world.take_max_pause();
+        offer_load(world, 6)?;
+        let (queue_delay, pause) = (world.take_max_queue_delay(), world.take_max_pause());
+        assert!(
+            queue_delay < seconds(2) && pause < seconds(5),
+            "a queue of {queue_delay:?}, and a pause of {pause:?}"
+        );
+        world.set_host_bandwidth(0, u64::MAX);
+        check_no_reaction(world)
+    });
+}
+
 /// Returns the largest share of dropped bytes, and the number of requests, in 8 s with queues of 60 ms.
 fn overflow_queues(
     world: &mut World,
