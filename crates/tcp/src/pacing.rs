@@ -16,6 +16,20 @@ const MAX_HELD_BYTES: usize = 64 << 10;
 /// raised to this multiple of the send interval, within `RAISED_RTOS`.
 const RTO_FACTOR: u32 = 16;
 const RAISED_RTOS: [Duration; 2] = [Duration::from_millis(12), Duration::from_millis(56)];
+/// How often a connection that sends compares its maximum RTO with its round trip. Each time is a system call.
+const MAX_RTO_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The maximum RTO is at least this multiple of the queueing delay, and doubles at most `MAX_RTO_DOUBLING_COUNT` times.
+const MAX_RTO_FACTOR: u32 = 3;
+const MAX_RTO_DOUBLING_COUNT: u32 = 4;
+
+/// Returns how often the maximum RTO of `set_latency_options` must double behind a queue of `queue_delay`. Otherwise each
+/// connection would repeat a segment several times in a round trip, and hundreds of them would keep the queue full.
+fn count_max_rto_doublings(queue_delay: Duration) -> u32 {
+    let max_rto = Duration::from_millis(crate::MAXIMUM_RTO_MS as u64);
+    (0..MAX_RTO_DOUBLING_COUNT)
+        .take_while(|count| max_rto * (1 << count) < queue_delay * MAX_RTO_FACTOR)
+        .count() as u32
+}
 
 /// Returns the send interval for a queueing delay. Zero means that nothing is held.
 pub fn compute_send_interval(queue_delay: Duration) -> Duration {
@@ -29,6 +43,9 @@ pub struct SendPacer {
     small_send_at: Option<Duration>,
     /// `None` while the socket has the minimum RTO of `set_latency_options`.
     raised_rto: Option<Duration>,
+    sent_at: Duration,
+    next_max_rto_check_at: Duration,
+    max_rto_doubling_count: u32,
 }
 
 impl SendPacer {
@@ -47,10 +64,12 @@ impl SendPacer {
 
     /// Records that the socket was offered `offered_bytes`, of which it left `remaining_bytes`.
     pub fn record_send(&mut self, now: Duration, offered_bytes: usize, remaining_bytes: usize) {
+        self.sent_at = now;
         self.small_send_at = (offered_bytes < MAX_HELD_BYTES && remaining_bytes == 0).then_some(now);
     }
 
-    /// Lets the acknowledgements of `socket` wait for its next send, in proportion to `interval`.
+    /// Lets the acknowledgements of `socket` wait for its next send, in proportion to `interval`, and keeps its
+    /// maximum RTO above its round trip.
     ///
     /// A kernel without `TCP_RTO_MIN_US` refuses this, and then only sends more packets.
     pub fn adjust_ack_delay(&mut self, socket: &impl AsFd, interval: Duration) {
@@ -61,12 +80,24 @@ impl SendPacer {
                 Some(rto) => {
                     _ = crate::set_option(socket.as_fd(), crate::TCP_RTO_MIN_US, rto.as_micros() as i32)
                 }
-                None => _ = crate::set_latency_options(socket),
+                None => (_, self.max_rto_doubling_count) = (crate::set_latency_options(socket), 0),
             }
             if previous_rto.is_none() {
                 // An idle socket's RTO predates the queue. Linear timeouts would send its next segment seven times.
                 _ = crate::set_option(socket.as_fd(), crate::TCP_THIN_LINEAR_TIMEOUTS, 0);
             }
+        }
+        if self.sent_at >= self.next_max_rto_check_at {
+            self.next_max_rto_check_at = self.sent_at + MAX_RTO_CHECK_INTERVAL;
+            self.adjust_max_rto(socket);
+        }
+    }
+
+    fn adjust_max_rto(&mut self, socket: &impl AsFd) {
+        let count =
+            count_max_rto_doublings(crate::read_excess_round_trip(socket.as_fd()).unwrap_or_default());
+        if std::mem::replace(&mut self.max_rto_doubling_count, count) != count {
+            _ = crate::set_option(socket.as_fd(), crate::TCP_RTO_MAX_MS, crate::MAXIMUM_RTO_MS << count);
         }
     }
 
@@ -94,6 +125,13 @@ mod tests {
 
     const fn from_ms(duration_ms: u64) -> Duration {
         Duration::from_millis(duration_ms)
+    }
+
+    #[test]
+    fn maximum_rto_stays_above_three_round_trips_up_to_16_s() {
+        let counts =
+            [0, 300, 400, 1000, 3000, 60_000].map(|delay_ms| count_max_rto_doublings(from_ms(delay_ms)));
+        assert_eq!(counts, [0, 0, 1, 2, 4, 4]);
     }
 
     #[test]
