@@ -48,6 +48,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Queue depths on a saturated disk](saturated-disk.md)
 - [One egress window for a node](egress-window.md)
 - [A congestion window for each link](link-congestion.md)
+- [Where a volume starved on a saturated node](starvation.md)
 - [Shedding the load of a slow node](load-shedding.md)
 
 ## Failure detection

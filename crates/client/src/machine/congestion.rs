@@ -4,7 +4,7 @@
 //! queue that all of the host's connections share. Only answers that have arrived are a signal, so dead nodes give none.
 //!
 //! The limit is for each lane. So a stalled node holds nothing that another volume needs, and every lane always has
-//! one command in flight. journal/bounded-starvation.md has the measurements.
+//! one command in flight. journal/starvation.md has the measurements.
 
 use std::time::Duration;
 
