@@ -100,6 +100,8 @@ pub enum Safeguard {
     LostVersions,
     /// Such a mark covers only the stamps that the copy had to bring.
     LostStamps,
+    /// The repair of a snapshot also asks the deltas.
+    DeltaVersions,
     /// A repair that is ahead of the log marks the blocks whose versions a snapshot in between may need.
     RepairAheadOfSnapshot,
     /// A replica releases the snapshots that the source of a copy has released.

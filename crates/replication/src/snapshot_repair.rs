@@ -1,4 +1,4 @@
-//! Copies all older versions of the blocks in which a snapshot is damaged, from another in-sync replica.
+//! Copies all older versions of the blocks in which a snapshot is damaged, from another in-sync replica or a delta.
 //!
 //! It runs beside the catch-up, one scan at a time. A *pass* asks each source once for each damaged range. What no source
 //! has intact waits for the next pass.
@@ -11,6 +11,7 @@ use voldrain_storage::{
 };
 use voldrain_types::{Backoff, ReplicaId, Role, SequenceNumber, Timestamp, VolumeRecord};
 
+use crate::Safeguard;
 use crate::context::Context;
 use crate::message::{ScanReply, ScanRequest};
 use crate::replica::Replica;
@@ -22,6 +23,8 @@ struct PendingScan {
     tag: u64,
     source: ReplicaId,
     blocks: Range<u64>,
+    /// The source has no version up to this number, because it is a delta.
+    after: SequenceNumber,
     /// The replica's committed number when the scan started.
     through: SequenceNumber,
 }
@@ -35,6 +38,8 @@ pub(crate) struct SnapshotRepair {
     /// Whether this pass, and whether the previous one, has left a block damaged.
     has_failure: bool,
     had_failure: bool,
+    /// Whether damage has been found that this pass may have passed.
+    has_new_damage: bool,
     /// Whether a source has given no usable answer in this pass, so that it may have the versions.
     has_silent_source: bool,
     backoff: Backoff<100, 60_000>,
@@ -49,6 +54,7 @@ impl Default for SnapshotRepair {
             failed_sources: Vec::new(),
             has_failure: false,
             had_failure: false,
+            has_new_damage: false,
             has_silent_source: false,
             backoff: Backoff::default(),
             retry_at: Timestamp::ZERO,
@@ -64,6 +70,7 @@ fn can_install(state: &ReplicaState) -> bool {
 impl SnapshotRepair {
     /// Follows `StoreEvent::SnapshotsDamaged`.
     pub fn handle_damage(&mut self) {
+        self.has_new_damage |= self.pending.is_some() || self.next_block > Some(0);
         self.next_block.get_or_insert(0);
         (self.had_failure, self.retry_at) = (false, Timestamp::ZERO);
     }
@@ -98,7 +105,11 @@ impl SnapshotRepair {
             return;
         }
         let has_failed = |replica| self.failed_sources.iter().any(|(failed, _)| *failed == replica);
-        let mut sources = record.members.iter().filter(|member| member.role == Role::InSync);
+        // A delta may have the only intact copy of a version that was written while the other replicas were away.
+        let deltas = record.members.iter().filter(|member| {
+            member.get_delta_start().is_some() && context.config.has_safeguard(Safeguard::DeltaVersions)
+        });
+        let mut sources = record.members.iter().filter(|member| member.role == Role::InSync).chain(deltas);
         let Some(source) = sources.find(|member| member.replica != replica.id && !has_failed(member.replica))
         else {
             tracing::debug!(volume = %record.name, ?blocks, "no member has repaired the older versions");
@@ -109,9 +120,10 @@ impl SnapshotRepair {
             return;
         };
         let (committed, epoch) = (state.committed, record.epoch.max(state.fenced_epoch));
+        let after = source.get_delta_start().unwrap_or_default().sequence;
         let scan = ScanRequest {
             blocks: blocks.clone(),
-            mode: ScanMode::Changes { after: SequenceNumber(0), through: committed.sequence },
+            mode: ScanMode::Changes { after, through: committed.sequence },
             known_committed: committed,
             max_bytes: context.config.copy_bytes as u32,
             accepts_holes: false,
@@ -120,12 +132,13 @@ impl SnapshotRepair {
             is_immediate: false,
         };
         let tag = context.request_scan(record.id, epoch, source, scan);
-        self.pending = Some(PendingScan { tag, source: source.replica, blocks, through: committed.sequence });
+        self.pending =
+            Some(PendingScan { tag, source: source.replica, blocks, after, through: committed.sequence });
     }
 
     /// `may_have_damage` is false if the pass has found no damaged block.
     fn end_pass(&mut self, now: Timestamp, may_have_damage: bool) {
-        self.had_failure = std::mem::take(&mut self.has_failure);
+        self.had_failure = std::mem::take(&mut self.has_failure) & !std::mem::take(&mut self.has_new_damage);
         if !self.had_failure {
             self.backoff.reset();
         }
@@ -140,7 +153,7 @@ impl SnapshotRepair {
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, replica: &mut Replica, reply: Option<ScanReply>) {
-        let Some(PendingScan { source, blocks, through, .. }) = self.pending.take() else { return };
+        let Some(PendingScan { source, blocks, after, through, .. }) = self.pending.take() else { return };
         // A source with `source_positions` may hold a version that is older here as its latest one.
         let is_usable = |reply: &ScanReply| {
             reply.covered_through >= through
@@ -162,6 +175,12 @@ impl SnapshotRepair {
             blocks: extent.blocks,
             stamps: StampRange::new_single(extent.stamp),
         }));
+        if after.0 > 0 {
+            losses.push(LostVersions {
+                blocks: blocks.start..result.next_block,
+                stamps: StampRange::new_through(after),
+            });
+        }
         let first_damaged = losses.iter().map(|lost| lost.blocks.clone()).min_by_key(|damaged| damaged.start);
         let end = first_damaged.as_ref().map_or(result.next_block, |damaged| damaged.start);
         // The source may have applied a deletion that this log has yet to reach.

@@ -163,6 +163,27 @@ fn restore_takes_snapshots_from_a_stale_replica_and_a_delta() {
 }
 
 #[test]
+fn version_that_is_corrupt_on_the_only_full_replica_is_copied_from_the_delta() {
+    let script = |world: &mut World| {
+        world.drain(&[1, 2], true)?;
+        world.wait_for_node_state(&[1, 2], voldrain_api::NodeState::Retired)?;
+        write_blocks(world, 0..8)?;
+        world.create_snapshot("snapshot")?;
+        let locations = [1, 5].map(|block| world.locate_block(0, block).data);
+        write_blocks(world, 0..8)?;
+        world.run_for(seconds(1))?;
+        locations.iter().for_each(|location| corrupt_page(world, 0, location));
+        world.uncordon(&[1, 2])?;
+        wait_for_all_replicas(world)?;
+        world.wait_for_intact_snapshots()
+    };
+    check_snapshot_script(script);
+    let failure =
+        run_script(create_snapshot_settings(0, Some(Safeguard::DeltaVersions)), script).unwrap_err();
+    assert!(failure.message.contains("a snapshot stays corrupt"), "{failure}");
+}
+
+#[test]
 fn verification_finds_a_corrupt_version_and_its_replica_repairs_it() {
     check_snapshot_script(|world| {
         write_blocks(world, 0..4)?;

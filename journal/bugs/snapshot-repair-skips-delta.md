@@ -1,0 +1,10 @@
+# The repair of a snapshot did not ask the delta
+
+**Symptom.** In the independent check, data blocks were corrupted on a volume's only in-sync replica while its two retired replicas caught up. Afterwards a block
+of a snapshot was corrupt on all three, and a clone could not end. One disk fault had destroyed it.
+
+**Cause, reproduced in the simulator.** The version had been written during the retirement, so its second copy was on the delta. The repair of older versions
+asked only in-sync replicas, which had copied it as corrupt. It then reported that nothing more could be repaired, and the delta was dropped.
+
+**Fix.** The repair also asks each delta, for the stamps after its start, and treats the earlier stamps as lost there. Damage that is found during a pass
+keeps the replica's report of lost blocks until the end of the next pass.
