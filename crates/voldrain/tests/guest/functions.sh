@@ -74,8 +74,8 @@ stop_loops() {
     touch /tmp/stop
     for name in $(</tmp/loops); do
         wait_until test -s "/tmp/$name.status"
-        echo "$name: $(<"/tmp/$name.count") iterations"
         [ "$(<"/tmp/$name.status")" = 0 ] || { grep -i 'err[=o]' "/tmp/$name.log" | tail -n 5; tail -n 40 "/tmp/$name.log"; return 1; }
+        echo "$name: $(<"/tmp/$name.count") iterations"
     done
     rm /tmp/stop /tmp/loops /tmp/*.count /tmp/*.status
 }
