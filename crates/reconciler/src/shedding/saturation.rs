@@ -36,8 +36,11 @@ pub(super) struct NodeWaits {
 }
 
 impl NodeWaits {
-    /// Returns `wait` as a multiple of the least that counts as saturation.
+    /// Returns `wait` as a multiple of the least that counts as saturation, or 0 if the fleet has no room either.
     pub fn get_severity(&self) -> f64 {
+        if self.reference_wait >= self.min_wait {
+            return 0.0;
+        }
         self.wait.div_duration_f64(self.min_wait.max(self.reference_wait * OUTLIER_FACTOR))
     }
 }

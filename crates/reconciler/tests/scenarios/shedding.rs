@@ -95,7 +95,8 @@ fn nothing_is_shed_for_short_waits_or_if_a_third_of_the_nodes_have_them() {
         model.nodes[0].total_wait = total_wait;
         model.run_for(SECOND / 2);
     }
-    model.nodes[..4].iter_mut().for_each(|node| node.total_wait = 10 * SECOND);
+    model.nodes[..4].iter_mut().for_each(|node| node.total_wait = 2 * SECOND);
+    model.nodes[0].total_wait = 20 * SECOND;
     model.run_for(10 * SECOND);
     assert!(model.events.iter().all(|event| event.kind != "node-shedding"));
 }
