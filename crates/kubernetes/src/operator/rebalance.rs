@@ -14,13 +14,16 @@ fn is_drained(node: &Node) -> bool {
     node.drain_labels.iter().any(|label| label.starts_with(DRAIN_LABEL_PREFIX))
 }
 
-/// A replica takes a target only while it is in sync.
+/// A replica takes a target only while it is in sync. Those that a node has shed may stay out of sync for long.
 fn is_catching_up(node: &Node) -> bool {
-    node.online && node.drain_labels.is_empty() && node.out_of_sync_replica_count > 0
+    node.online
+        && node.drain_labels.is_empty()
+        && node.out_of_sync_replica_count > 0
+        && node.shedding.is_none()
 }
 
 fn can_take_targets(node: &Node) -> bool {
-    node.online && node.degradation.is_none()
+    node.online && node.degradation.is_none() && node.shedding.is_none()
 }
 
 /// `pending_names` are the nodes that no rebalance could use since their drain. Kubernetes may uncordon a

@@ -341,7 +341,10 @@ fn plan_creation(
         nodes.push(location.node);
         locations.push(location);
     }
-    let least_busy = nodes.iter().copied().min_by_key(|id| claims.nodes.get_target_count(&cluster.nodes[id]));
+    let least_busy = nodes.iter().copied().min_by_key(|id| {
+        let node = &cluster.nodes[id];
+        (node.get_shedding_level(), claims.nodes.get_target_count(node))
+    });
     let target = target.or(least_busy).expect("a volume has a replica");
     claims.nodes.reserve_target(target);
     Ok(Step::Create { locations, target, min_copies })

@@ -138,3 +138,20 @@ fn node_that_starts_to_shed_replicas_after_its_restart_holds_the_rollout() {
     model.start_node(wave[0]);
     assert_eq!(model.expect_hold(HoldReason::UnhealthyNode).nodes, [get_name(index)]);
 }
+
+#[test]
+fn new_volumes_get_no_target_on_a_node_that_sheds_load() {
+    let mut model = create_cluster(Config::default());
+    saturate_node(&mut model, 0, 1);
+    let switchover_count = model.get_counters().switchover_count;
+    let build_volume = |index| voldrain_api::VolumeSpec {
+        target_node: None,
+        ..build_spec(&format!("new-{index}"), &[0, 1, 2])
+    };
+    model.create_volumes((0..3).map(build_volume).collect());
+    model.run_for(SECOND);
+    assert_eq!(
+        (model.get_node(0).target_count, model.get_counters().switchover_count),
+        (0, switchover_count)
+    );
+}
