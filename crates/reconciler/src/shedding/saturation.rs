@@ -18,6 +18,10 @@ const MIN_WAIT_PER_MEMBER: Duration = Duration::from_millis(8);
 /// It is also this many times the wait of the fleet's upper quartile.
 const OUTLIER_FACTOR: u32 = 4;
 const MIN_NODE_COUNT: usize = 3;
+/// In a smaller fleet most volumes wait for its slowest node, so the others have no waits whether or not they have room.
+const MIN_INDEPENDENT_NODE_COUNT: usize = 6;
+/// There, this share of the round trips to a node must be late too, and `OUTLIER_FACTOR` times that between the others.
+const MIN_LATE_ROUND_TRIP_SHARE: f64 = 0.5;
 /// A node is no slower than its peers if it does this share of the work of the busiest one that keeps up.
 const MIN_BUSIEST_WORK_SHARE: f64 = 0.7;
 
@@ -33,12 +37,14 @@ pub(super) struct NodeWaits {
     pub min_wait: Duration,
     /// It does far more than the median node, and no node is known to carry much more.
     pub is_overloaded: bool,
+    /// The other nodes are known to have room.
+    pub has_fleet_room: bool,
 }
 
 impl NodeWaits {
     /// Returns `wait` as a multiple of the least that counts as saturation, or 0 if the fleet has no room either.
     pub fn get_severity(&self) -> f64 {
-        if self.reference_wait >= self.min_wait {
+        if !self.has_fleet_room {
             return 0.0;
         }
         self.wait.div_duration_f64(self.min_wait.max(self.reference_wait * OUTLIER_FACTOR))
@@ -51,6 +57,8 @@ pub(super) struct WaitRound {
     /// The integral of the waits in milliseconds times microseconds, by the target's node and the awaited one.
     waits: FxHashMap<[NodeId; 2], u64>,
     work_bytes: FxHashMap<NodeId, u64>,
+    /// The late round trips and all of them, by the node that has answered and by the one that has measured them.
+    round_trips: [FxHashMap<NodeId, [u64; 2]>; 2],
 }
 
 impl WaitRound {
@@ -59,6 +67,13 @@ impl WaitRound {
         *work_bytes = work_bytes.saturating_add(sample.work_bytes);
         // The first sample after a pause of the process covers all of it, and has measured only its end.
         let duration_us = sample.duration_us.min(super::ROUND_DURATION.as_micros() as u64);
+        for link in sample.links.iter().filter(|link| link.round_trip_count > 0) {
+            for (counts, node) in self.round_trips.iter_mut().zip([link.peer, id]) {
+                let [late_count, count] = counts.entry(node).or_default();
+                *late_count += u64::from(link.late_round_trip_count);
+                *count += u64::from(link.round_trip_count);
+            }
+        }
         for link in sample.links.iter().filter(|link| link.total_wait_ms > 0) {
             let wait = self.waits.entry([id, link.peer]).or_default();
             *wait = wait.saturating_add(u64::from(link.total_wait_ms) * duration_us);
@@ -67,6 +82,18 @@ impl WaitRound {
 
     pub fn has_samples(&self, id: NodeId) -> bool {
         self.work_bytes.contains_key(&id)
+    }
+
+    /// Whether the round trips to `id` are late, and those between the other nodes are not.
+    fn has_late_round_trips(&self, id: NodeId) -> bool {
+        let [answered, measured] =
+            self.round_trips.each_ref().map(|counts| counts.get(&id).copied().unwrap_or_default());
+        let others = [0, 1].map(|index| {
+            let total_count: u64 = self.round_trips[0].values().map(|counts| counts[index]).sum();
+            total_count.saturating_sub(answered[index] + measured[index])
+        });
+        let get_share = |[late_count, count]: [u64; 2]| late_count as f64 / count.max(1) as f64;
+        get_share(answered) >= MIN_LATE_ROUND_TRIP_SHARE.max(get_share(others) * f64::from(OUTLIER_FACTOR))
     }
 
     /// Sums the waits for each of the nodes that `select_ends` returns for their two ends.
@@ -119,6 +146,7 @@ impl WaitRound {
                 min_wait: (MAX_COUNTED_WAIT * MIN_WAITING_VOLUME_COUNT + MAX_COUNTED_WAIT / 2)
                     .max(MIN_WAIT_PER_MEMBER * cluster.nodes[&node].index.volumes.len() as u32),
                 is_overloaded: false,
+                has_fleet_room: false,
             }
         }));
         let get_work = |waits: &NodeWaits| self.work_bytes[&waits.node] as f64;
@@ -127,7 +155,13 @@ impl WaitRound {
             nodes.iter().filter(|waits| waits.wait < waits.min_wait).map(get_work).fold(0.0, f64::max);
         let max_work =
             (median_work * crate::degradation::OVERLOAD_FACTOR).max(busiest_work * MIN_BUSIEST_WORK_SHARE);
-        nodes.iter_mut().for_each(|waits| waits.is_overloaded = get_work(waits) > max_work);
+        let is_short_of_cpu = cluster.network.is_fleet_short_of_cpu(cluster.now);
+        for waits in &mut nodes {
+            waits.is_overloaded = get_work(waits) > max_work;
+            waits.has_fleet_room = waits.reference_wait < waits.min_wait
+                && (ids.len() >= MIN_INDEPENDENT_NODE_COUNT
+                    || (!is_short_of_cpu && self.has_late_round_trips(waits.node)));
+        }
         nodes
     }
 }

@@ -64,6 +64,8 @@ pub struct ModelNode {
     /// With `disk_latency`: the sum of its volumes' waits for itself, and its work beyond that request.
     pub total_wait: Duration,
     pub extra_work_bytes: u64,
+    /// Likewise its measurements of other nodes.
+    pub links: Vec<LinkSample>,
     pub steal_percent: u32,
     pub disk_health: DiskHealth,
     /// It cannot save its records, and so sends no report.
@@ -557,11 +559,11 @@ impl Model {
             let sample = self.nodes[index].disk_latency.map(|latency| HealthSample {
                 duration_us: NODE_HEARTBEAT_INTERVAL.as_micros() as u64,
                 work_bytes: 4096 + self.nodes[index].extra_work_bytes,
-                links: vec![LinkSample {
+                links: Vec::from_iter(self.nodes[index].links.iter().copied().chain([LinkSample {
                     peer: id,
                     total_wait_ms: self.nodes[index].total_wait.as_millis() as u32,
                     ..Default::default()
-                }],
+                }])),
                 disk_request_count: 1,
                 disk_request_age_us: latency.as_micros() as u32,
                 scheduling_delay_us: self.nodes[index].scheduling_delay.as_micros() as u32,

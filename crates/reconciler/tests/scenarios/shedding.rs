@@ -5,6 +5,7 @@ use std::time::Duration;
 use voldrain_api::{HoldReason, Role};
 use voldrain_reconciler::{Command, Config};
 use voldrain_types::control::{NodeMessage, NodeStatistics};
+use voldrain_types::health::LinkSample;
 
 use crate::model::Model;
 use crate::operator::*;
@@ -99,6 +100,33 @@ fn nothing_is_shed_for_short_waits_or_if_a_third_of_the_nodes_have_them() {
     model.nodes[0].total_wait = 20 * SECOND;
     model.run_for(10 * SECOND);
     assert!(model.events.iter().all(|event| event.kind != "node-shedding"));
+}
+
+#[test]
+fn slowest_of_three_nodes_sheds_load_only_if_its_round_trips_stand_out_and_cpus_are_idle() {
+    for (late_nodes, busy_cpu_percent, is_expected) in
+        [(0..0, 0, false), (0..3, 0, false), (0..1, 95, false), (0..1, 0, true)]
+    {
+        let mut model = Model::new(3, 3);
+        model.create_fleet(30);
+        let links = Vec::from_iter(model.nodes.iter().enumerate().map(|(index, node)| LinkSample {
+            peer: node.id.unwrap(),
+            round_trip_count: 10,
+            late_round_trip_count: if late_nodes.contains(&index) { 10 } else { 0 },
+            ..Default::default()
+        }));
+        for node in &mut model.nodes {
+            node.links = links.iter().copied().filter(|link| Some(link.peer) != node.id).collect();
+            (node.disk_latency, node.busy_cpu_percent) = (Some(Duration::ZERO), busy_cpu_percent);
+        }
+        model.nodes[0].total_wait = 10 * SECOND;
+        model.run_for(3 * SECOND);
+        assert_eq!(
+            model.get_node(0).shedding.is_some(),
+            is_expected,
+            "{late_nodes:?} at {busy_cpu_percent}%"
+        );
+    }
 }
 
 #[test]
