@@ -50,11 +50,13 @@ So this rig shows no gain. A sudden limit fills the queue before any window reac
 The 18 s were those of hosts on the machine with 70 Mbit/s. It had got the older verdicts first, whose probes flooded it: every shard of every peer sent it 50 barriers a second, and all its replicas caught up at once. That led to the deletions below.
 With five times the load, 12 nodes of 60 shed their targets, each pushing others closer to their limit. That cost 2,400 switchovers, and the cap ended it.
 
+On 150 machines, c70b82a3 had no I/O error, and worst pauses of 0.57 s with natural steal, 3.4 s with the real-time process, 3.2 s with the byte limits, 2.1 s in a rollout and 4.3 s in overload. The overload had 9,347 switchovers, although three quarters of the nodes had almost no waits: the verdicts stayed at twice the cap, and each that ended made room for another. Nodes beyond the cap now move only their busy targets, **which only the reconciler's model has tested.**
+
 ## Failovers without a fault
 
 **693 link verdicts and 272 failovers in the full-size set-up.** The 129 verdicts that the event log still had came while volumes were created, before any load, and 112 ends of them were on five nodes. A link of a new volume had 3 s to connect before it counted against its node, but counted as cut after 1 s, and two cut links degrade a node. The failovers were all the targets of two such nodes. Why those links were slow was not recorded: each node was making 600 TLS connections. A link that only new volumes need now has 15 s for either verdict.
 
-**264 failovers in the rollout run.** They followed six verdicts on running nodes, whose evidence the event log had lost. Two of three runs on 60 machines had about 200 each, from one severe verdict on a noisy machine, which failed over all its targets. A target that serves and has a destination now switches over, unless it waits behind a disk that demotion does not mask, or its node's links fail. The later runs had none under load.
+**264 failovers in the rollout run.** They followed six verdicts on running nodes, whose evidence the event log had lost. Two of three runs on 60 machines had about 200 each, from one severe verdict on a noisy machine, which failed over all its targets. A target that serves and has a destination now switches over, unless it waits behind a disk that demotion does not mask, or its node's links fail. The later runs on 60 machines had none under load. On 150, one machine's network stalled for 430 ms, which looks like a power loss, and its 187 targets failed over in at most 0.8 s. Waiting longer would miss the goal for a power loss.
 
 ## Which heuristics remain
 
@@ -76,14 +78,15 @@ The code of those heuristics takes no part in a power loss or a host cut. Compil
 | Late round trips, their backlog and noise, the CPU probe, and the barriers to degraded peers | Deleted. A node that is short of CPU and keeps up now stays in service, with a p99 of 95 ms instead of 40 in that run |
 | A growing backlog on a disk | Kept. Without it a request behind a disk of 40 IOPS took 508 ms in the simulator, and 555 without demotion, instead of under 400 |
 | Noise, light load and late disks | Kept. A quiet machine cannot show a need for the first, and the rollout's gate uses the others |
-| Starved disks | STARVATION |
+| Starved disks | Kept. Without it the simulator's disk of 250 ms stayed in service while all round trips were late |
 
-Failure detection had 3,200 lines and 124 constants in 19 files, without unit tests: `degradation/`, `failed_links`, `failure_detector`, `reactions`, `silent_paths`, `repeated_stalls`, their state, `target/health`, `link_silence`, `health_meter` and `cpu_probe`. It now has 3,050 and 119 in 17, and shedding adds 555 and 18. So the total has grown.
+Failure detection had 3,200 lines and 124 constants in 19 files, without unit tests: `degradation/`, `failed_links`, `failure_detector`, `reactions`, `silent_paths`, `repeated_stalls`, their state, `target/health`, `link_silence`, `health_meter` and `cpu_probe`. The deletions left 3,050 and 119 in 17, and shedding adds about 600 and 20. So the total has grown.
 
 ## Wrong guesses, and what is open
 
 - **That moving the targets always helps.** A follower receives as many bytes as a target, so an inbound limit needs the second step. A step that waited 1 s to take effect and 1 s for new evidence was too slow, so severe saturation counts throughout.
 - **That a ratio tells an overloaded fleet.** With 17 of 20 nodes at 24 Mbit/s, the two busiest still stood out fourfold. The upper quartile now has an absolute limit. On 60 machines it stayed below a seventh of that limit, even at five times the load.
+- **That nodes without waits have room.** In a fleet of three, every volume waits for the slowest node, and two nodes shed load under a uniform overload. Below six nodes the round trips must stand out too.
 - **That failed links exclude a node.** They keep the replicas that targets still reach, so such a node must shed load too.
 - **A switchover needs the slow node's reports.** Behind a queue of 1 s they call the other members failed, and the targets leave only by the failover for failed links.
 - **A drain whose only destination is a shed replica moves the target there.** With three nodes of ten retiring beside one at 3 Mbit/s, that paused a volume for 8.8 s. The alternative is a whole copy.

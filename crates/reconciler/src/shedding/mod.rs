@@ -199,8 +199,19 @@ impl LoadShedder {
 }
 
 fn build_verdict(cluster: &ClusterState, id: NodeId, cause: SheddingCause) -> Shedding {
-    let run = cluster.nodes[&id].record.run;
-    Shedding { cause, run, replica_step_count: 0, shed_volumes: Default::default(), is_rebuild_due: false }
+    let node = &cluster.nodes[&id];
+    // Many verdicts show a fleet near its capacity, in which each emptied node overloads the next.
+    let is_beyond_cap = count_verdicts(cluster) >= get_verdict_cap(cluster);
+    let min_target_iops =
+        if is_beyond_cap { node.index.load_iops / node.index.target_count.max(1) } else { 0 };
+    Shedding {
+        cause,
+        run: node.record.run,
+        min_target_iops,
+        replica_step_count: 0,
+        shed_volumes: Default::default(),
+        is_rebuild_due: false,
+    }
 }
 
 /// Adds the busiest remaining volumes of node `id` to `shedding`.
@@ -290,7 +301,9 @@ fn is_stalling(cluster: &ClusterState, id: NodeId, shedding: &Shedding) -> bool 
 pub fn should_leave_target(cluster: &ClusterState, volume: &Volume) -> bool {
     let record = volume.get_record();
     cluster.nodes[&record.target_node].get_shedding().is_some_and(|shedding| match shedding.cause {
-        SheddingCause::Saturation { .. } => true,
+        SheddingCause::Saturation { .. } => {
+            volume.load_iops >= shedding.min_target_iops || shedding.shed_volumes.contains_key(&record.id)
+        }
         SheddingCause::Stalls { .. } => record.allows_demotion && has_spare_member(record),
     })
 }

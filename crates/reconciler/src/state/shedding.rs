@@ -42,6 +42,8 @@ pub(crate) struct Shedding {
     pub cause: SheddingCause,
     /// The run in which the verdict began. It outlasts a restart, because the machine is the same.
     pub run: RunId,
+    /// Targets with fewer requests a second stay at first.
+    pub min_target_iops: u64,
     /// The number of steps beyond the first, which moves the targets.
     pub replica_step_count: u8,
     /// The volumes that do not wait for the node, each with its step from 1.
@@ -81,7 +83,8 @@ impl Node {
             (count, false) => format!(", and its {count} busiest replicas are not required"),
             (count, true) => format!(", and its {count} busiest replicas are rebuilt elsewhere"),
         };
-        Some(format!("targets are kept off {}{replicas}, because {}", self.record.name, shedding.cause))
+        let kind = if shedding.min_target_iops > 0 { "busy " } else { "" };
+        Some(format!("{kind}targets are kept off {}{replicas}, because {}", self.record.name, shedding.cause))
     }
 }
 

@@ -68,6 +68,21 @@ fn targets_leave_first_and_then_the_busiest_replicas() {
 }
 
 #[test]
+fn node_beyond_the_cap_keeps_its_light_targets_until_the_last_step() {
+    let mut model = create_cluster(Config::default());
+    saturate_node(&mut model, 0, 1);
+    let (node, target_count) = (&model.nodes[1], model.get_node(1).target_count);
+    let mut records = node.assignments.values().map(|assignment| &assignment.record);
+    let busy_volume = records.find(|record| Some(record.target_node) == node.id).unwrap().id;
+    let statistics = NodeStatistics { volume_loads: vec![(busy_volume, 1000)], ..Default::default() };
+    model.send_message(1, NodeMessage::Heartbeat(statistics));
+    saturate_node(&mut model, 1, 1);
+    assert_eq!((model.get_node(1).target_count, model.get_node(1).load_iops), (target_count - 1, 0));
+    saturate_node(&mut model, 1, 4);
+    assert_eq!(model.get_node(1).target_count, 0);
+}
+
+#[test]
 fn load_returns_one_step_at_a_time_and_each_relapse_doubles_the_hold() {
     let mut model = create_cluster(Config::default());
     saturate_node(&mut model, 0, 3);
