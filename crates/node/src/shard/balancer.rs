@@ -57,7 +57,13 @@ impl Balancer {
     }
 
     pub fn count_used_threads(&self) -> usize {
-        (0..self.shards.len()).filter(|index| self.iter_shards(*index).next().is_some()).count()
+        self.shards.len() - self.iter_unused_threads().count()
+    }
+
+    /// Returns an unused thread that sends the large outputs of `thread_index`, if that is too busy. No two share one.
+    pub fn find_sending_thread(&self, thread_index: usize) -> Option<usize> {
+        let mut busy_indexes = (0..self.shards.len()).filter(|index| self.sum_loads(*index) > MAX_LOAD);
+        self.iter_unused_threads().nth(busy_indexes.position(|index| index == thread_index)?)
     }
 
     /// Assigns each shard to the thread with its index for good, so that the stores close in parallel.
@@ -91,12 +97,19 @@ impl Balancer {
         self.shards.iter().filter(move |shard| shard.thread_index == thread_index)
     }
 
+    fn iter_unused_threads(&self) -> impl Iterator<Item = usize> {
+        (0..self.shards.len()).filter(|index| self.iter_shards(*index).next().is_none())
+    }
+
+    fn sum_loads(&self, thread_index: usize) -> f64 {
+        self.iter_shards(thread_index).map(|shard| shard.recent_load).sum()
+    }
+
     fn split_thread(&mut self, now: Timestamp, thread_index: usize) -> bool {
-        let load: f64 = self.iter_shards(thread_index).map(|shard| shard.recent_load).sum();
-        if load <= MAX_LOAD || self.iter_shards(thread_index).count() < 2 {
+        if self.sum_loads(thread_index) <= MAX_LOAD || self.iter_shards(thread_index).count() < 2 {
             return false;
         }
-        let unused_index = (0..self.shards.len()).find(|index| self.iter_shards(*index).next().is_none());
+        let unused_index = self.iter_unused_threads().next();
         let thread_indexes = [thread_index, unused_index.expect("there is a thread for each shard")];
         let mut shards =
             Vec::from_iter(self.shards.iter_mut().filter(|shard| shard.thread_index == thread_index));
@@ -212,6 +225,23 @@ mod tests {
         let mut fixture = Fixture::new();
         assert_eq!(fixture.apply_loads([0.02, 0.0, 2.0, 0.05], 10_000), 1);
         assert_eq!(fixture.get_thread_indexes(), [1, 1, 0, 1]);
+    }
+
+    #[test]
+    fn each_saturated_shard_gets_another_unused_thread_for_its_sends() {
+        for (loads, expected) in [
+            ([0.1; 4], [None; 4]),
+            ([0.0, 0.0, 2.0, 0.0], [Some(2), None, None, None]),
+            ([2.0, 0.0, 2.0, 0.0], [Some(3), None, None, None]),
+        ] {
+            let mut fixture = Fixture::new();
+            fixture.apply_loads(loads, 100);
+            let mut indexes = [0, 1, 2, 3].map(|index| fixture.balancer.find_sending_thread(index));
+            indexes.sort_by_key(Option::is_none);
+            let used_indexes = fixture.get_thread_indexes();
+            assert!(indexes.iter().flatten().all(|index| !used_indexes.contains(index)), "{indexes:?}");
+            assert_eq!(indexes, expected, "at {loads:?}");
+        }
     }
 
     #[test]

@@ -77,6 +77,10 @@ pub(crate) enum ShardMessage {
     FillData(Box<(u64, VolumeId, Result<SnapshotData, voldrain_types::FillError>)>),
     Stop,
     FromShard(RoutedMessage),
+    /// Another thread has sent what the connection in `slot` handed over.
+    HandoverFinished {
+        slot: usize,
+    },
     /// The descriptor in `slot` has had an event on a thread that did not run the shard.
     ForwardedEvent {
         slot: usize,

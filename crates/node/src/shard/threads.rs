@@ -11,8 +11,16 @@ use voldrain_types::Timestamp;
 use super::balancer::{Balancer, LoadReport};
 use super::event_loop::Shard;
 use super::mailbox::ThreadSignal;
+use crate::socket::Handover;
 
 const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
+
+/// Output of the connection in `slot` of a busy shard.
+pub(super) struct SendRequest {
+    pub handover: Handover,
+    pub shard_index: u16,
+    pub slot: usize,
+}
 
 /// Aligned so that threads share no cache line.
 #[repr(align(128))]
@@ -22,6 +30,7 @@ struct ThreadState {
     busy_since: AtomicU64,
     /// The thread has to call `exchange_shards`.
     is_exchange_due: AtomicBool,
+    send_requests: Mutex<Vec<SendRequest>>,
 }
 
 struct Assignments {
@@ -45,7 +54,12 @@ impl ThreadSet {
             let poll = mio::Poll::new()?;
             signals.push(ThreadSignal::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?));
             let registry = poll.registry().try_clone()?;
-            states.push(ThreadState { registry, busy_since: 0.into(), is_exchange_due: true.into() });
+            states.push(ThreadState {
+                registry,
+                busy_since: 0.into(),
+                is_exchange_due: true.into(),
+                send_requests: Mutex::default(),
+            });
             polls.push(poll);
         }
         let assignments = Assignments { balancer: Balancer::new(thread_count), released_shards: Vec::new() };
@@ -77,18 +91,30 @@ impl ThreadSet {
         self.assignments.lock().balancer.count_used_threads()
     }
 
+    /// Returns the thread that should send the large outputs of this one.
     pub fn report_load(
         &self,
         now: Timestamp,
         thread_index: usize,
         report: LoadReport<impl Iterator<Item = (usize, Duration)>>,
-    ) {
+    ) -> Option<usize> {
         // A thread must not wait for a preempted one. The balancer tolerates a missing report.
-        let Some(mut assignments) = self.assignments.try_lock() else { return };
+        let mut assignments = self.assignments.try_lock()?;
         if assignments.balancer.handle_report(now, thread_index, report) {
             drop(assignments);
             self.request_exchanges();
+            return None;
         }
+        assignments.balancer.find_sending_thread(thread_index)
+    }
+
+    pub fn request_send(&self, thread_index: usize, request: SendRequest) {
+        self.states[thread_index].send_requests.lock().push(request);
+        self.signals[thread_index].notify();
+    }
+
+    pub fn take_send_requests(&self, thread_index: usize) -> Vec<SendRequest> {
+        std::mem::take(&mut self.states[thread_index].send_requests.lock())
     }
 
     /// Sends each shard to the thread with its index for good.

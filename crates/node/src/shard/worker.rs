@@ -22,7 +22,7 @@ use super::balancer::LoadReport;
 use super::event_loop::Shard;
 use super::registration::decode_token;
 use super::standby::Standby;
-use super::threads::ThreadSet;
+use super::threads::{SendRequest, ThreadSet};
 use super::{ExitNotifier, ShardMessage, ShardSet};
 use crate::socket::ReceiveBuffer;
 
@@ -221,6 +221,13 @@ impl Worker {
         }
     }
 
+    fn send_for_other_threads(&self) {
+        for SendRequest { handover, shard_index, slot } in self.threads.take_send_requests(self.index) {
+            handover.send_output();
+            self.shard_set.get_shard(shard_index).send(ShardMessage::HandoverFinished { slot });
+        }
+    }
+
     /// Runs each shard that has work, and returns the time afterwards.
     fn run_shards(
         &mut self,
@@ -229,6 +236,7 @@ impl Worker {
     ) -> io::Result<Timestamp> {
         let mut now = polled_at;
         for pass_index in 0..MAX_PASS_COUNT {
+            self.send_for_other_threads();
             for shard in &mut self.shards {
                 // A shard that is due again at once has more input of its own, which must not delay the next poll.
                 let is_due = pass_index == 0 && shard.deadline <= now;
@@ -257,8 +265,10 @@ impl Worker {
         }
         let cpu_ratio = self.window_cpu_time.saturating_sub(previous_cpu_time).div_duration_f64(busy_time);
         let busy_times = self.shards.iter().map(|shard| (shard.core.index.into(), shard.busy_time));
-        self.threads.report_load(now, self.index, LoadReport { duration, busy_times });
+        let sending_thread_index =
+            self.threads.report_load(now, self.index, LoadReport { duration, busy_times });
         for shard in &mut self.shards {
+            shard.sending_thread_index = sending_thread_index;
             shard.unsampled_cpu_time += std::mem::take(&mut shard.busy_time).mul_f64(cpu_ratio);
         }
     }

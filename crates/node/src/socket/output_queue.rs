@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::IoSlice;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 /// A shorter payload costs less to copy than to pass to the kernel as a slice of its own.
 const MIN_REFERENCED_BYTES: usize = 512;
@@ -40,6 +40,16 @@ impl OutputQueue {
         self.payload_bytes += data.len();
         self.payloads.push_back(Payload { preceding_header_bytes, data });
     }
+
+    /// Moves whole chunks from `source` until it is empty or this queue has `max_bytes`.
+    pub fn append_chunks(&mut self, source: &mut dyn Buf, max_bytes: usize) {
+        while source.has_remaining() && self.remaining() < max_bytes {
+            match source.chunk().len() {
+                length @ ..MIN_REFERENCED_BYTES => self.headers.put(source.take(length)),
+                length => self.push_payload(source.copy_to_bytes(length)),
+            }
+        }
+    }
 }
 
 impl Buf for OutputQueue {
@@ -64,6 +74,20 @@ impl Buf for OutputQueue {
         });
         let parts = parts.chain([last_headers]).filter(|part| !part.is_empty());
         slices.iter_mut().zip(parts).map(|(slice, part)| *slice = IoSlice::new(part)).count()
+    }
+
+    /// Shares the bytes instead if they lie within one payload.
+    fn copy_to_bytes(&mut self, byte_count: usize) -> Bytes {
+        let is_next =
+            |payload: &&Payload| payload.preceding_header_bytes == 0 && byte_count <= payload.data.len();
+        let Some(payload) = self.payloads.front().filter(is_next) else {
+            let mut bytes = BytesMut::with_capacity(byte_count);
+            bytes.put(self.take(byte_count));
+            return bytes.freeze();
+        };
+        let bytes = payload.data.slice(..byte_count);
+        self.advance(byte_count);
+        bytes
     }
 
     fn advance(&mut self, mut byte_count: usize) {

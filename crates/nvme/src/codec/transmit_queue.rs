@@ -240,6 +240,18 @@ impl Buf for TransmitQueue {
         slice_count
     }
 
+    /// Shares the bytes instead if they lie within one payload.
+    fn copy_to_bytes(&mut self, byte_count: usize) -> Bytes {
+        let Some(chunk) = self.chunks.front().filter(|chunk| byte_count <= chunk.len()) else {
+            let mut bytes = BytesMut::with_capacity(byte_count);
+            bytes.put(self.take(byte_count));
+            return bytes.freeze();
+        };
+        let bytes = chunk.slice(..byte_count);
+        self.advance(byte_count);
+        bytes
+    }
+
     fn advance(&mut self, mut byte_count: usize) {
         while byte_count > 0 {
             let consumed_bytes = byte_count.min(self.chunk().len());
