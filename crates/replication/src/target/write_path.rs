@@ -311,7 +311,7 @@ impl Target {
                     }
                     return TurnOutcome::Blocked;
                 }
-                if is_commit && is_busy {
+                if is_commit && is_busy && self.queues.writes.commit_logs.is_log_established(blocks.end) {
                     window.mark_contended(now);
                 }
                 max_bytes = max_bytes.min(window.get_part_bytes(class));
