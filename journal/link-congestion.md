@@ -87,6 +87,8 @@ During the set-up, 11 verdicts on nearly idle disks of 12 to 16 ms caused 935 fa
 A commit log on a busy volume took 4.1 ms at the median beside 256 mixed requests of 8 KiB, against 2.6 to 3.6 ms on other volumes, on tmpfs. Beside 32 writes of 1 MiB it took 2.0 ms against 1.9, on a disk, where another machine had 25 against 2.2 without the overtaking. Beside 256 writes of 8 KiB it still took 20 against 3 ms, because it waited in the
 client library, whose queue has 127 entries. The client's lane for commits followed from that, and has not been measured. Each figure is one run.
 
+**Random writes were taken for commits.** The comparison with SPDK found 4 KiB writes at depth 128 on a disk at half of 0.4.0's rate: 8,800 to 10,300 a second against 19,900 to 21,000, with 11 writes for each flush instead of 26. On a volume of 256 MiB about 1% of uniform writes continue an acknowledged one, and each lowered the windows' latency target for 0.5 s. Only a log with eight consecutive commits does that now. One run of each then gave 17,800 against 7,700 before, and 15,300 for 0.4.0. Demotion and the submission from the shard were wrong guesses: turning either off did not help.
+
 Light requests still slow a neighbour's bulk writes. With 200 light requests a second, a smallest window of 512 KiB, 1 MiB and 2 MiB left 64 to 83%, 67 to 114% and about 80% of the rate of 1 MiB writes. Each ran on another virtual machine, so neither the rates nor the light p99 can be compared, and the smallest window is unchanged.
 
 ## Before demotion and shared packets

@@ -2,7 +2,7 @@
 
 **Problem.** On 300 machines, the network ran out of packets at 900,000 of 2 million IOPS. A request is six messages, and took 7.1 packets with 299 peers. The goal was 6, and fewer on a saturated network.
 
-**Answer.** Behind a limit on packets, a request now takes 2.7 to 4.0, and the same network carries about twice the load. Without a queue it still takes about 7.
+**Answer.** Behind a limit on packets, a request now takes 2.7 to 4.0, and the same network carries about twice the load. Without a queue it still takes about 7, and [10 or more](#sparse-links-with-a-real-round-trip) on sparse links with a round trip of several milliseconds.
 
 ## A scale model
 
@@ -96,6 +96,46 @@ All but the last row and one run of the third had a longest interval of 32 ms. W
 | 82,000 | 3.7; 51 | 3.8; 43 | 3.4; 45 |
 
 The differences in latency follow the steal of each run. Runs with and without the interval excluded a node for a late disk.
+
+## Sparse links with a real round trip
+
+At 400,000 IOPS, 300 machines sent 12.7 packets a request, and 60 machines with the same load for each sent 9.7 to 10.4. These are the totals of `ss -ti` on one of the 60, which was short of CPU:
+
+| Its sockets | Data segments | Pure ACKs | Retransmissions, all spurious |
+|---|---|---|---|
+| Its hosts' connections | 35,643 | 34,865 | 1,598 |
+| Connections from hosts | 27,273 | 24,823 | 1,645 |
+| Links from its targets | 22,627 | 18,902 | 828 |
+| Links to its replicas | 40,393 | 28,924 | 912 |
+
+So 45% of its packets were pure ACKs, and each of a request's three exchanges took nearly four packets. A link of the full fleet has a message every 220 ms on average, and Linux delays an ACK for 40 ms at most. **TCP therefore needs up to 9 packets for a request on idle connections, and 12 if the replies take over 40 ms.**
+
+The scale model ran at those links' rate (`--iops 1070 --mix applications`), behind a TAP device that delayed each packet by 1 ms and an exponential 2 ms, and stalled 3% of the time. That gave the fleet's median round trip of 7 ms. Each column is one run of a debug build with temporary switches, on four busy Xeon cores.
+
+| Packets a request | Before | `TCP_QUICKACK` cleared after each send | Minimum RTO of 24 intervals instead of 6 | Both |
+|---|---|---|---|---|
+| Host: messages | 1.74 | 1.83 | 1.81 | 1.71 |
+| Host: pure ACKs | 0.82 | 0.79 | 0.77 | 0.62 |
+| Links: barriers and their replies | 2.23 | 2.28 | 2.32 | 2.18 |
+| Links: writes and their replies | 1.16 | 1.18 | 1.25 | 1.19 |
+| Links: pure ACKs | 1.74 | 1.63 | 1.65 | 1.37 |
+| Commit notices | 0.04 | 0.04 | 0.04 | 0.04 |
+| Retransmissions | 0.15 | 0.14 | 0.19 | 0.22 |
+| Store positions and control streams, 15 times as many as in the fleet | 1.07 | 1.06 | 1.07 | 1.01 |
+| Sum | 8.94 | 8.98 | 9.09 | **8.33** |
+| Read p50, ms | 17.9 | 17.7 | 17.2 | 20.7 |
+
+Neither gains alone. Linux leaves its interactive mode when a delayed ACK expires, and then acknowledges at once whatever the minimum RTO is. The release has both, with 16 intervals, so that three timeouts still fit into the 200 ms of a silent link at a queueing delay of 1 ms.
+
+**Probes of all links.** A silent link made its shard probe every link, at most once a second. Among 299 peers some link is silent most of the time, which would be about 1.5 packets a request, and most of the difference between 60 and 300 machines. A shard now skips that while eight other links answer. This is counted, not measured.
+
+| Option | Saves, of 10 | Verdict |
+|---|---|---|
+| One follower confirms a read | 2.2, counted | Rejected. The target and that follower can then answer reads while cut off from all others, so a new epoch must fence one of the two. After the crash of both, the third replica could no longer resume, as it does today. Without a clock, each member that may resume alone must confirm each read |
+| The same only under a demotion's grant | 2.2 while granted | Rejected. A saturated fleet would have that exposure all the time, and no grant left for a stall |
+| A barrier that travels from one follower to the next | None | Three messages on three connections need six packets, like two exchanges, and take longer |
+| Barriers as datagrams that carry the link's byte offset | About 1.9, counted | Not built. It needs a second port, keys and a fallback, and gains nothing at 2 million IOPS, where ACKs already share packets |
+| No separate commit notices, fewer heartbeats or store positions | Under 0.2 together | Not worth a change |
 
 ## Not covered
 

@@ -110,6 +110,17 @@ voldrain bench patch-cycle --nodes 12 --shards 4 --iops 80000 --layout uneven --
 The wave is one node, so half, 90% and the last are the same, and nothing waited for a disk. The limits are the benchmark's: a commit and five round trips, two commits and four round trips, and the copied bytes at the best rate.
 In this plain build the nodes take 9 to 12% less CPU. **The price is in the tail:** in each pair the worst pause was 1.4 to 1.9 times as long, the p99 1.1 to 2.1 times, and the catch-up 1.4 to 2.7 times. Only the first pair differed much in steal.
 
+**The cure: a limit on the busy time.** A thread that is 85% busy needs six times as long as a stall lasted to clear its backlog, and one that was preempted did not split at all. On 60 machines, those with the most steal ran both shards on one thread. The same command with `--away 2s` ran six times for each rule in turn, in one plain build. Steal was at most 0.1 cores, and 0.7 to 2.4 in the first round, whose figure is in parentheses.
+
+| A thread splits | Read p99, ms | Worst pause, ms | Catch up, s | Cores of the nodes |
+|---|---|---|---|---|
+| At 75% of a core and rounds of 0.5 ms, as above | 3.8 to 6.2, median 4.9 (24.6) | 12 to 22 (67) | 0.15 to 0.22 (0.48) | 15.8 to 16.1 |
+| When busy or preempted for 75% of the time | 3.6 to 5.6, median 4.4 (20.5) | 14 to 25 (70) | 0.18 to 0.24 (0.22) | 17.6 to 18.0 |
+| **The same at 55%** | 3.7 to 4.8, median 4.1 (6.5) | 12 to 25 (18) | 0.15 to 0.24 (0.12) | 18.1 to 18.2 |
+| Always: a thread for each shard | 3.6 to 6.8, median 4.3 (9.5) | 16 to 22 (29) | 0.11 to 0.14 (0.13) | 18.0 to 18.5 |
+
+Without steal the rules differ little in the pause, so the regression belongs to noisy machines, and one round here shows that. The limit of 55% gives up the whole saving at this load in a plain build, and keeps it for lighter loads and faster builds. The catch-up is still about 0.1 s longer than with a thread for each shard, probably because the returning node starts on one thread.
+
 **The hop between shards.** Moving a host's association to its volume's shard had gained 8% in a prototype. It was not built. Between the shards of one thread the hop is a push to a vector and a short iteration, with no wake-up. Between two busy threads it is a pipeline, which raises one volume's rate.
 
 **Links in turn.** A shard read `TCP_INFO` of every link that had sent, every 90 ms. With 299 peers that is about 400 system calls, during which the thread's other shards would now wait too. It samples 64 links at a time. This is counted, not measured.
