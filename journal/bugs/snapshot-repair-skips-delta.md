@@ -6,5 +6,6 @@ of a snapshot was corrupt on all three, and a clone could not end. One disk faul
 **Cause, reproduced in the simulator.** The version had been written during the retirement, so its second copy was on the delta. The repair of older versions
 asked only in-sync replicas, which had copied it as corrupt. It then reported that nothing more could be repaired, and the delta was dropped.
 
-**Fix.** The repair also asks each delta, for the stamps after its start, and treats the earlier stamps as lost there. Damage that is found during a pass
-keeps the replica's report of lost blocks until the end of the next pass.
+**Fix.** The repair also asks each delta, for the stamps after its start, and treats the earlier stamps as lost there. A delta that is no longer required still answers for
+the writes that it has. The repair can outlast the catch-up, so a replica reports it until a whole pass has followed its latest damage, and the leader removes no
+delta meanwhile. The report of lost blocks could not serve for that, because it never ends for a block that no member has.

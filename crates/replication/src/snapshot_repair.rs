@@ -23,8 +23,9 @@ struct PendingScan {
     tag: u64,
     source: ReplicaId,
     blocks: Range<u64>,
-    /// The source has no version up to this number, because it is a delta.
-    after: SequenceNumber,
+    /// If the source is a delta, it has no version up to this number.
+    delta_start: Option<SequenceNumber>,
+    is_source_required: bool,
     /// The replica's committed number when the scan started.
     through: SequenceNumber,
 }
@@ -120,10 +121,10 @@ impl SnapshotRepair {
             return;
         };
         let (committed, epoch) = (state.committed, record.epoch.max(state.fenced_epoch));
-        let after = source.get_delta_start().unwrap_or_default().sequence;
+        let delta_start = source.get_delta_start().map(|start| start.sequence);
         let scan = ScanRequest {
             blocks: blocks.clone(),
-            mode: ScanMode::Changes { after, through: committed.sequence },
+            mode: ScanMode::Changes { after: delta_start.unwrap_or_default(), through: committed.sequence },
             known_committed: committed,
             max_bytes: context.config.copy_bytes as u32,
             accepts_holes: false,
@@ -132,8 +133,14 @@ impl SnapshotRepair {
             is_immediate: false,
         };
         let tag = context.request_scan(record.id, epoch, source, scan);
-        self.pending =
-            Some(PendingScan { tag, source: source.replica, blocks, after, through: committed.sequence });
+        self.pending = Some(PendingScan {
+            tag,
+            source: source.replica,
+            blocks,
+            delta_start,
+            is_source_required: source.role.is_required(),
+            through: committed.sequence,
+        });
     }
 
     /// `may_have_damage` is false if the pass has found no damaged block.
@@ -153,21 +160,36 @@ impl SnapshotRepair {
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, replica: &mut Replica, reply: Option<ScanReply>) {
-        let Some(PendingScan { source, blocks, after, through, .. }) = self.pending.take() else { return };
+        let Some(PendingScan { source, blocks, delta_start, is_source_required, through, .. }) =
+            self.pending.take()
+        else {
+            return;
+        };
         // A source with `source_positions` may hold a version that is older here as its latest one.
         let is_usable = |reply: &ScanReply| {
-            reply.covered_through >= through
+            (reply.covered_through >= through || delta_start.is_some())
                 && reply.source_positions.is_empty()
-                && reply.committed.is_some_and(|position| replica.may_copy_from(context, position, true))
+                && reply.committed.is_some_and(|position| {
+                    replica.may_copy_from(context, position, is_source_required)
+                        && (delta_start.is_none() || !replica.has_lineage_after(context, position))
+                })
                 && replica.get_state(context).is_some_and(|state| {
                     can_install(state) && state.list_retained_snapshots().all(|sequence| sequence <= through)
                 })
         };
-        let Some(ScanReply { result, committed, snapshots, .. }) = reply.filter(is_usable) else {
+        let Some(ScanReply { mut result, covered_through, committed, snapshots, .. }) =
+            reply.filter(is_usable)
+        else {
             self.has_silent_source = true;
             return self.failed_sources.push((source, blocks.end));
         };
         self.has_silent_source |= result.has_read_error;
+        // A delta that has been dropped is behind, so its latest version of a block may be an older one here.
+        let is_behind = covered_through < through;
+        if is_behind {
+            result.older_versions.extents.extend(result.extents);
+            result.older_versions.extents.sort_by_key(|extent| extent.blocks.start);
+        }
         let OlderVersions { extents, mut losses } = result.older_versions;
         let (corrupt_extents, extents): (Vec<_>, _) =
             extents.into_iter().partition(|extent| extent.content == ExtentContent::Corrupt);
@@ -175,11 +197,9 @@ impl SnapshotRepair {
             blocks: extent.blocks,
             stamps: StampRange::new_single(extent.stamp),
         }));
-        if after.0 > 0 {
-            losses.push(LostVersions {
-                blocks: blocks.start..result.next_block,
-                stamps: StampRange::new_through(after),
-            });
+        if let Some(start) = delta_start {
+            let stamps = if is_behind { StampRange::ALL } else { StampRange::new_through(start) };
+            losses.push(LostVersions { blocks: blocks.start..result.next_block, stamps });
         }
         let first_damaged = losses.iter().map(|lost| lost.blocks.clone()).min_by_key(|damaged| damaged.start);
         let end = first_damaged.as_ref().map_or(result.next_block, |damaged| damaged.start);

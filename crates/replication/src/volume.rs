@@ -48,6 +48,7 @@ pub(crate) struct Volume {
     path_state: PathState,
     reported_condition: Option<ReplicaCondition>,
     pub has_reported_lost_blocks: bool,
+    has_reported_snapshot_repair: bool,
     /// The result of `list_nodes` under which the replicator has indexed this volume.
     pub indexed_nodes: Vec<NodeId>,
     /// Whether the replicator lists this volume for the next `advance`, and for the next tick.
@@ -81,6 +82,7 @@ impl Volume {
             path_state: PathState::Inaccessible,
             reported_condition: None,
             has_reported_lost_blocks: false,
+            has_reported_snapshot_repair: false,
             indexed_nodes: Vec::new(),
             is_woken: false,
             is_ticking: false,
@@ -420,6 +422,11 @@ impl Volume {
         }
     }
 
+    fn is_repairing_snapshots(&self, context: &Context) -> bool {
+        self.snapshot_repair.is_repairing(context, self.replica.id)
+            && self.replica.get_state(context).is_some()
+    }
+
     fn has_lost_blocks(&self, context: &Context) -> bool {
         self.replica.get_state(context).is_some()
             && (self.catch_up.repairs.has_work()
@@ -450,6 +457,8 @@ impl Volume {
             self.history_check = None;
         }
         self.replica.has_status_change |= self.has_reported_lost_blocks && !self.has_lost_blocks(context);
+        self.replica.has_status_change |=
+            self.has_reported_snapshot_repair != self.is_repairing_snapshots(context);
         let deadline = self.with_target(context, |target, env| {
             target.advance(env);
             target.get_urgent_deadline(env)
@@ -508,12 +517,22 @@ impl Volume {
             Some(_) => ReplicaCondition::Untrusted,
         };
         let has_lost_blocks = self.has_lost_blocks(context);
-        let has_changed =
-            std::mem::replace(&mut self.has_reported_lost_blocks, has_lost_blocks) != has_lost_blocks;
+        let is_repairing_snapshots = self.is_repairing_snapshots(context);
+        let has_changed = (self.has_reported_lost_blocks, self.has_reported_snapshot_repair)
+            != (has_lost_blocks, is_repairing_snapshots);
+        (self.has_reported_lost_blocks, self.has_reported_snapshot_repair) =
+            (has_lost_blocks, is_repairing_snapshots);
         if self.reported_condition.replace(condition) != Some(condition) || has_changed {
             let fenced_epoch = state.map_or(Epoch::default(), |state| state.fenced_epoch);
             let (volume, replica) = (self.record.id, self.replica.id);
-            let status = ReplicaStatus { volume, replica, fenced_epoch, condition, has_lost_blocks };
+            let status = ReplicaStatus {
+                volume,
+                replica,
+                fenced_epoch,
+                condition,
+                has_lost_blocks,
+                is_repairing_snapshots,
+            };
             context.outputs.push_back(Output::ReplicaStatus(status));
         }
     }

@@ -127,6 +127,8 @@ pub struct ReplicaStatus {
     pub condition: ReplicaCondition,
     /// It knows of corrupt blocks that no repair has replaced yet.
     pub has_lost_blocks: bool,
+    /// Some of those are older versions, for which it has yet to ask every member.
+    pub is_repairing_snapshots: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -234,6 +234,7 @@ mod tests {
                 fenced_epoch: Epoch(1),
                 condition,
                 has_lost_blocks: false,
+                is_repairing_snapshots: false,
             });
             assert_eq!(may_lack_acknowledged_writes(&replicas, min_copies), expected, "{conditions:?}");
         }

@@ -625,6 +625,7 @@ impl Model {
             report.replicas.push(ReplicaStatus {
                 volume,
                 has_lost_blocks: node.has_lost_blocks,
+                is_repairing_snapshots: false,
                 replica: record.find_member(id).unwrap().replica,
                 fenced_epoch: Epoch(record.epoch.0 + node.fence_lead),
                 condition: if node.has_failed_storage {

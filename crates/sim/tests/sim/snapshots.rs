@@ -184,6 +184,30 @@ fn version_that_is_corrupt_on_the_only_full_replica_is_copied_from_the_delta() {
 }
 
 #[test]
+fn delta_stays_until_a_repair_that_outlasts_the_catch_up_has_asked_it() {
+    check_snapshot_script(|world| {
+        world.drain(&[1, 2], true)?;
+        world.wait_for_node_state(&[1, 2], voldrain_api::NodeState::Retired)?;
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.create_snapshot("snapshot")?;
+        let locations =
+            Vec::from_iter((0..BLOCK_COUNT).step_by(2).map(|block| world.locate_block(0, block).data));
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.run_for(seconds(15))?;
+        locations.iter().for_each(|location| corrupt_page(world, 0, location));
+        let delay = Duration::from_millis(300);
+        (3..6).for_each(|node| world.set_disk_delay(node, delay..2 * delay));
+        world.uncordon(&[1, 2])?;
+        wait_for_role(world, 2, Role::InSync)?;
+        write_blocks(world, 0..BLOCK_COUNT)?;
+        world.run_for(seconds(60))?;
+        world.wait_for_intact_snapshots()?;
+        assert_eq!(world.get_volume(0).unwrap().replicas.len(), 3, "the delta is never removed");
+        Ok(())
+    });
+}
+
+#[test]
 fn verification_finds_a_corrupt_version_and_its_replica_repairs_it() {
     check_snapshot_script(|world| {
         write_blocks(world, 0..4)?;

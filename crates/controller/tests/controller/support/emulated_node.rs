@@ -184,6 +184,7 @@ impl NodeState {
             let member = record.find_member(self.id).expect("a node is assigned only its own volumes");
             report.replicas.push(ReplicaStatus {
                 has_lost_blocks: false,
+                is_repairing_snapshots: false,
                 volume: record.id,
                 replica: member.replica,
                 fenced_epoch: record.epoch,
