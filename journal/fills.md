@@ -57,3 +57,21 @@ times as many writes, which is the limit of a clone with three replicas there. W
 | All of these | 331 (95%) | 384 (92%) | 970 (63%) | 1,086 (74%) |
 
 The growth and the depth were the first guesses, and gained nothing. The last two rows kept the disk equally busy, so its speed varied by that much within a minute.
+
+### Where the time goes
+
+These are three runs with the change, of 1.5 GiB and three replicas on one disk, on such a VM, which waited at most 0.11 s for its host. fio ran before each, and
+gave a limit of 469 to 513 MiB/s, which is 3.0 to 3.3 s.
+
+| | MiB/s | Seconds | The disk is busy | CPU seconds of the three nodes | Limited by |
+|---|---|---|---|---|---|
+| Clone | 350 (349 to 387) | 4.0 to 4.4 | 94 to 96% | 3.5 to 4.1 | The disk |
+| Revert | 538 (353 to 623) | 2.5 to 4.4 | 91 to 95% | 3.7 to 4.1 | The disk |
+| Import | 374 (351 to 402) | 3.8 to 4.4 | 70 to 71% | 5.6 to 6.5 | The target's shard, which had 57% of the nodes' samples, so about 85% of a core |
+
+**The goal of 400 MiB/s is met with one replica on the disk, and missed by the clone and the import with three.** They reach about three quarters of that disk's limit.
+The benchmark of backups gives [lower and more scattered rates](../docs/snapshots.md#speed). It deletes a volume and several files just before its clone, on a file system
+that discards, but that cause is not proven.
+
+The import's target receives each block, sends it to two replicas, reads it back and sends it again. Its largest costs are the kernel's socket copies and wake-ups. Without
+the network's checksums, which the comparison makes redundant, it ran at 382 (375 to 388), within the noise, so they stay. With one replica it ran at 605 (467 to 637).

@@ -87,7 +87,7 @@ above 200 µs showed these causes:
 | A call wrote 16 leaves, freed 128 ranges, or saved the states of all replicas | 0.2 to 1.4 ms | 4 leaves and 32 items, unless writeback lags or the log has a backlog |
 
 Pieces of 64 KiB without a pause left the p99.9 at 4 to 6 ms, which fits the 4 ms after which Linux hands a lock to a starved waiter. A pause after every piece cost
-`large-writes` 16% in two runs of three. Counting the regions without a leaf among the 4 made a large discard take over 100 calls, which the crash model reports as a spin.
+`large-writes` 14%. Counting the regions without a leaf among the 4 made a large discard take over 100 calls, which the crash model reports as a spin.
 
 These runs of `--ranges 100000 --duration 8s uncached` are from idle VMs with 32 AMD EPYC cores, which waited at most 0.12 s for their hosts. Each figure is a p99 in ms.
 
@@ -95,22 +95,23 @@ These runs of `--ranges 100000 --duration 8s uncached` are from idle VMs with 32
 |---|---|---|---|---|---|---|
 | Before, tmpfs, from the table above | 3 | 0.25 | 4.3 | 0.25 | 4.2 | 17, 17 |
 | The first three changes without the pause, tmpfs | 2 | 0.17, 0.18 | 0.52, 1.5 | 0.17, 0.17 | 0.58, 1.6 | 3 to 9 |
-| All, tmpfs | 3 | 0.144 (0.133 to 0.159) | 0.211 (0.202 to 0.220) | 0.145 (0.130 to 0.159) | 0.211 (0.201 to 0.221) | **1.47, 1.46** |
+| All, with a pause after every piece, tmpfs | 3 | 0.144 (0.133 to 0.159) | 0.211 (0.202 to 0.220) | 0.145 (0.130 to 0.159) | 0.211 (0.201 to 0.221) | **1.47, 1.46** |
+| All, tmpfs, on another VM | 1 | 0.155 | 0.252 | 0.154 | 0.253 | **1.63, 1.64** |
 | All, the VM's disk | 3 | 0.72 (0.71 to 0.82) | 0.74 (0.72 to 0.80) | 1.26 (1.23 to 1.41) | 1.23 (1.22 to 1.33) | **1.03, 0.98** |
 
-The goal of 1.25 is met on the disk, and missed on tmpfs by 30 µs. There the p99 is one step of writeback, and a first overwrite has twice the steps, because it
+The goal of 1.25 is met on the disk, and missed on tmpfs by 30 to 60 µs. There the p99 is about one call of writeback, and a first overwrite has twice the steps, because it
 also changes a leaf of the snapshot's map.
 
 ### Without snapshots
 
-At first every median was 1.8 to 5.4% below that of 0.4.0, because a query had grown by the fields of older versions. A read of one block in memory now needs no query.
+At first every median was 1.8 to 5.4% below that of 0.4.0, probably because a query had grown by the fields of older versions. A read of one block in memory now needs no query.
 The two engines alternated on tmpfs of the idle VM, for six runs of 2 s each.
 
 | IOPS | 0.4.0 | 0.5.0 | Change |
 |---|---|---|---|
 | `skewed-writes` | 167,500 (158,100 to 176,100) | 165,400 (147,200 to 182,900) | -1.2% |
 | `cached-reads` | 2.05 M (1.85 to 2.11) | 2.76 M (2.57 to 2.98) | +35% |
-| `large-writes`, with a pause after every piece | 2,664 (2,556 to 2,780) | 2,304 (2,261 to 2,688) | -14% |
+| `large-writes`, on another such VM | 2,302 (2,054 to 2,599) | 2,508 (2,315 to 2,606) | +9% |
 | `saturated-mixed` | 67,200 (58,700 to 70,900) | 68,600 (56,100 to 72,000) | +2.0% |
 
 ## Fragmentation
@@ -147,7 +148,7 @@ it safe: a salvage can install other data with the same stamp. A random test did
 request in turn.
 
 With the repair, `nightly-snapshots` at 1% moved all 78,330 redirected blocks back. A sequential read then took 2.0 requests for each MiB, as before the
-snapshots. On the disk of the idle VM, three runs read at 0.94, 1.11 and 2.18 times their former rate, which itself ranged from 2,500 to 4,100 MiB/s.
+snapshots. On the disk of the idle VM, three runs read at 0.94, 1.11 and 2.18 times their former rate, which itself ranged from 2,500 to 4,100 MiB/s. A later run gave 0.57, with the same 2.0 requests.
 
 The repair follows only the deletion of a volume's oldest snapshot, since any other passes most of its versions on. A restart forgets the remaining moves,
 until a later snapshot changes the same MiB. The first run of the benchmark moved 210 blocks, because its driver did not advance the clock for paced reads.
