@@ -13,6 +13,7 @@ use voldrain_api::{
     VolumeSource, VolumeSpec, split_snapshot_reference,
 };
 use voldrain_backup::{BackupReader, ExtentContent, Repository};
+use voldrain_nvme::codec::Status;
 use voldrain_types::{BLOCK_SIZE, BackupId};
 
 use super::export_file::{ExportFile, Source};
@@ -62,10 +63,11 @@ async fn export_snapshot(client: &Client, volume: &str, name: &str, path: &Path)
     };
     let view = client.create_volume(&spec).await.context("cannot create a temporary view of the snapshot")?;
     let mut result = export_volume(client, &view, file, path).await;
-    if result.is_err()
-        && let Ok(Volume { message: Some(message), .. }) = client.get_volume(&spec.name).await
-    {
-        result = result.with_context(|| format!("volume {}: {message}", spec.name));
+    if result.is_err() {
+        let is_deleted =
+            client.get_volume(volume).await.is_err_and(|error| error.get_kind() == Some(ErrorKind::NotFound));
+        let cause = if is_deleted { ", whose volume was deleted" } else { "" };
+        result = result.with_context(|| format!("cannot export snapshot {volume}@{name}{cause}"));
     }
     // It is refused while the view is attached to an export that can resume.
     let deletion = client.delete_volume(&spec.name, &Default::default()).await;
@@ -141,7 +143,9 @@ fn read_volume(session: &Session<'_>, start: u64, end: u64) -> impl Stream<Item 
             return Ok(vec![build_zeros(bytes.start, bytes.end)]);
         }
         let result = session.volume.read(bytes.start, (bytes.end - bytes.start) as usize).await;
-        let data = result.with_context(|| format!("cannot read at offset {}", bytes.start))?;
+        let is_corrupt = matches!(result, Err(voldrain_client::Error::Status(code)) if code == Status::UNRECOVERED_READ_ERROR.0);
+        let cause = if is_corrupt { ", where a block is corrupt on every replica" } else { "" };
+        let data = result.with_context(|| format!("cannot read at offset {}{cause}", bytes.start))?;
         Ok(split_chunk(bytes.start, data).collect())
     };
     plans.flat_map(futures::stream::iter).map(read_part).buffered(MAX_CONCURRENT_CHUNKS)
