@@ -2,7 +2,9 @@
 
 **Controller identifiers.** Linux refuses two controllers of one subsystem with the same identifier, reconnecting ones included. Ranges for each node were the first plan: 16 each would allow 4,094 node identifiers, which are never reused. But a host has one association with a node, and Linux keeps its controller across reconnects, so one identifier is enough: `node % 65,519 + 1`. The cost is that a host cannot use two network paths to one node.
 
-**ANA log size.** Linux reads the whole log, `16 + 36 * MNAN` bytes, on every notice. A fixed MNAN of 16,384 would make that 576 KiB, and 1,024 would be a hard limit. Each association gets four times its namespace count, at least 1,024 (36 KiB). One that outgrows it is ended, and the host reads the new size when it reconnects.
+**ANA groups.** Each namespace has a group of its own, because Linux then finds a new path's state in the log that it has already. On every notice it reads the whole log, and walks the controller's
+namespaces once for each group. The group count was four times the namespaces at the Connect, and at least 1,024, which made that walk quadratic up to 134 million steps. It is now 1,024, and above that
+the namespaces share one group for each state. [Many volumes on one host](many-volumes.md) has the measurements.
 
 **Unknown namespaces** are answered with ANA inaccessible, never Invalid Namespace. After a restart a node cannot know which namespaces it once listed, and Linux keeps a stale path's last ANA state until its scan ends.
 

@@ -7,9 +7,7 @@ use voldrain_types::{HostId, Timestamp};
 
 use super::inventory::Host;
 use super::scans::Scans;
-use super::{
-    ChangeCount, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NAMESPACE_COUNT, MAX_NSID, NvmeServer, Output,
-};
+use super::{ChangeCount, ConnectionKey, MAX_IO_QUEUE_COUNT, MAX_NSID, NvmeServer, Output};
 use crate::codec::{AnaEntry, AnaState, Notice, Status, property};
 
 /// Linux closes its I/O queues first and then shuts the controller down through the admin queue.
@@ -18,8 +16,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) const KEEP_ALIVE_GRANULARITY: Duration = Duration::from_secs(1);
 /// Applies to a discovery association without a keep-alive timeout.
 const DISCOVERY_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// Linux reads the whole ANA log on every notice, so its size follows the host's namespace count.
-const MIN_GROUP_CAPACITY: usize = 1024;
+/// NANAGRPID. On every notice Linux walks the controller's namespaces once for each group.
+pub(super) const MAX_GROUP_COUNT: usize = 1024;
 
 pub(super) enum Subsystem {
     Discovery { host_nqn: String },
@@ -43,8 +41,6 @@ pub(super) struct Association {
     pub io_queues: Vec<(u16, ConnectionKey)>,
     /// Set when I/O has stopped for good and only the admin queue remains.
     pub shutdown_deadline: Option<Timestamp>,
-    /// NANAGRPID, which is fixed for the life of the association, because the host sizes its buffer by it.
-    pub group_capacity: usize,
     /// When the host first identified each namespace.
     pub identified_namespaces: FxHashMap<u32, ChangeCount>,
     pub scans: Scans,
@@ -71,14 +67,13 @@ pub(super) struct Association {
 }
 
 impl Association {
-    pub fn new(subsystem: Subsystem, created_at: ChangeCount, namespace_count: usize) -> Self {
+    pub fn new(subsystem: Subsystem, created_at: ChangeCount) -> Self {
         Self {
             subsystem,
             setup: Setup::Connected,
             configuration: 0,
             io_queues: Vec::new(),
             shutdown_deadline: None,
-            group_capacity: (namespace_count * 4).clamp(MIN_GROUP_CAPACITY, MAX_NAMESPACE_COUNT),
             identified_namespaces: FxHashMap::default(),
             scans: Scans::default(),
             changed_namespaces: Vec::new(),
@@ -99,13 +94,6 @@ impl Association {
             Subsystem::Discovery { .. } => None,
             Subsystem::Host(host) => Some(host),
         }
-    }
-
-    /// Each namespace has a group of its own while that many fit in the host's buffer, and otherwise that of its state.
-    pub fn build_ana_entry(&self, host: &Host, nsid: u32, state: AnaState) -> AnaEntry {
-        let group_id =
-            if host.namespaces.len() <= self.group_capacity { nsid } else { MAX_NSID - state as u32 };
-        AnaEntry { nsid, group_id, state }
     }
 
     pub fn is_enabled(&self) -> bool {
@@ -137,6 +125,18 @@ impl Association {
         Notice::ALL
             .into_iter()
             .find(|notice| sendable_notices & self.enabled_notices & notice.get_mask() != 0)
+    }
+}
+
+impl Host {
+    pub(super) fn has_shared_groups(&self) -> bool {
+        self.namespaces.len() > MAX_GROUP_COUNT
+    }
+
+    /// A namespace is in a group of its own, or in that of its state if groups are shared.
+    pub(super) fn build_ana_entry(&self, nsid: u32, state: AnaState) -> AnaEntry {
+        let group_id = if self.has_shared_groups() { MAX_NSID - state as u32 } else { nsid };
+        AnaEntry { nsid, group_id, state }
     }
 }
 

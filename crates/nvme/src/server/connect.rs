@@ -145,17 +145,17 @@ impl NvmeServer {
             let oldest_key = keys[0];
             self.end_association(now, oldest_key);
         }
-        self.create_association(key, Subsystem::Discovery { host_nqn }, 0);
+        self.create_association(key, Subsystem::Discovery { host_nqn });
         Ok(())
     }
 
-    fn create_association(&mut self, key: ConnectionKey, subsystem: Subsystem, namespace_count: usize) {
+    fn create_association(&mut self, key: ConnectionKey, subsystem: Subsystem) {
         let Some(connection) = self.connections.get_mut(&key) else { return };
         connection.phase = Phase::Admin;
         connection.phase_deadline = None;
         // The host sends no write before it has received the answer that follows, which therefore
         // begins a round trip.
-        self.associations.insert(key, Association::new(subsystem, self.change_count, namespace_count));
+        self.associations.insert(key, Association::new(subsystem, self.change_count));
     }
 
     /// Makes an authenticated connection an I/O queue of `association`, or else a new admin queue.
@@ -185,10 +185,9 @@ impl NvmeServer {
             connection.decoder.set_max_data_bytes(MAX_TRANSFER_BYTES);
             self.report_host_connection(host_id);
         } else {
-            let namespace_count = host.namespaces.len();
             (host.initiators.associated_at, host.initiators.expects_reconnect) = (now, true);
             let older_association = host.association.replace(key);
-            self.create_association(key, Subsystem::Host(host_id), namespace_count);
+            self.create_association(key, Subsystem::Host(host_id));
             if let Some(older_key) = older_association {
                 self.end_association(now, older_key);
             }

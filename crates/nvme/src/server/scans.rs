@@ -7,6 +7,7 @@ use std::time::Duration;
 use voldrain_types::{HostId, Timestamp, VolumeId};
 
 use super::admin::describe_namespace;
+use super::inventory::Host;
 use super::sizes::{SizeEvidence, SizeProbe};
 use super::{ConnectionKey, MAX_NSID, NvmeServer};
 use crate::codec::{Command, Notice, Status};
@@ -107,8 +108,7 @@ impl NvmeServer {
         let nsid = command.nsid;
         let page = match self.find_namespace(host, nsid) {
             Some((volume, record)) => {
-                let entry =
-                    self.associations[&key].build_ana_entry(&self.hosts[&host], nsid, volume.get_ana_state());
+                let entry = self.hosts[&host].build_ana_entry(nsid, volume.get_ana_state());
                 describe_namespace(record, entry.group_id).encode().to_vec()
             }
             None if (1..=MAX_NSID).contains(&nsid) => {
@@ -202,6 +202,10 @@ impl NvmeServer {
         }
         if is_rescan_due {
             self.raise_notice(key, Notice::NamespacesChanged);
+            // Linux gives a new path the state of the group that Identify named, even if a later log has moved it.
+            if self.hosts.get(&host).is_some_and(Host::has_shared_groups) {
+                self.raise_notice(key, Notice::AnaChanged);
+            }
         }
         if is_status_outdated {
             self.report_host_status(host);

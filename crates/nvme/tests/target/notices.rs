@@ -117,6 +117,21 @@ fn ana_log_fits_the_buffer_of_a_host_that_connected_with_fewer_namespaces() {
 }
 
 #[test]
+fn host_that_connects_with_many_namespaces_gets_one_group_for_each_state() {
+    let (mut fixture, _) = Fixture::new_serving();
+    let records = (100..100 + 1024).map(|nsid| create_record(VolumeId(nsid.into()), HOST, nsid));
+    let assignments = records.flat_map(|record| assign_record(record).assignments).collect();
+    fixture.apply_update(Update { assignments, ..Update::default() });
+    let admin = fixture.connect_admin(HOST_NQN, SUBSYSTEM_NQN);
+    let read_log =
+        Operation::GetLogPage { log_id: log_id::ANA, retain_event: false, offset: 0, length: 8192 };
+    fixture.send_command(admin, read_log, DataTransfer::Transport(8192), &[]);
+    let entries = decode_ana_log(&fixture.receive_data(admin)).unwrap();
+    let group_ids = std::collections::BTreeSet::from_iter(entries.iter().map(|entry| entry.group_id));
+    assert_eq!((entries.len(), group_ids.len()), (1025, 2));
+}
+
+#[test]
 fn persistent_discovery_connection_learns_of_a_new_node() {
     let (mut fixture, queues) = Fixture::new_serving();
     let discovery = fixture.connect_admin(HOST_NQN, DISCOVERY_NQN);

@@ -10,6 +10,7 @@ use crate::guest::Kernel;
 crate::test_on_both_kernels!(
     switchover_gap_is_measured,
     drain_of_a_host_with_150_volumes_is_measured,
+    host_with_many_volumes_is_measured,
     target_failure_with_nvme_cli_is_measured,
     target_failure_with_the_agent_is_measured,
     cut_path_with_the_agent_is_measured,
@@ -121,6 +122,47 @@ fn drain_of_a_host_with_150_volumes_is_measured(kernel: Kernel) {
              --disk_util=0 --verify=crc32c --verify_fatal=1 --verify_state_save=0"
     ));
     fixture.assert_consistent();
+}
+
+/// `VOLUME_COUNT` and `NODE_COUNT` replace the defaults, with which every node has too many namespaces for an ANA group each.
+fn host_with_many_volumes_is_measured(kernel: Kernel) {
+    let read_count = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let (volume_count, node_count) = (read_count("VOLUME_COUNT", 1100), read_count("NODE_COUNT", 3));
+    let title = format!("{kernel:?}, {volume_count} volumes on {node_count} nodes");
+    let volumes: Vec<_> =
+        (0..volume_count).map(|index| describe_volume(&format!("volume-{index}"), "1MiB")).collect();
+    let mut fixture = Fixture::start(kernel, node_count, &volumes);
+    let measure_free_kib = |fixture: &mut Fixture| {
+        fixture.guest.run("awk '/MemAvailable/ { print $2 }' /proc/meminfo").parse::<usize>().unwrap()
+    };
+    let (free_kib, started_at) = (measure_free_kib(&mut fixture), Instant::now());
+    let (port, path_count) = (fixture.get_discovery_port(), 3 * volume_count);
+    // More frequent checks of so many paths would take much of the guest's processor.
+    fixture.guest.run(&format!(
+        "voldrain host run --discovery 127.0.0.1:{port} >/tmp/agent.log 2>&1 &
+         has_all_devices() {{ set -- /dev/nvme*n*; [ $# = {volume_count} ]; }}
+         until has_all_devices && has_path_count {path_count}; do sleep 2; done"
+    ));
+    let (duration, used_kib) = (started_at.elapsed(), free_kib - measure_free_kib(&mut fixture));
+    println!(
+        "{title}: all devices after {duration:.1?}, with {} KiB of memory each",
+        used_kib / volume_count
+    );
+
+    // A write of its own name to each device, and later a read, show that each has a usable path.
+    fixture.guest.run("for device in /dev/nvme*n*; do echo $device >$device; done");
+    let files = "--filename=$(echo /dev/nvme*n*00 | tr ' ' :) --file_service_type=roundrobin --offset=4k";
+    let mut probe = Probe::start(&mut fixture, &format!("{files} --iodepth=16"));
+    for node_index in 0..3 {
+        probe.record_with_control("drain", || {
+            drop(fixture.run(&format!("voldrain drain node-{node_index} --label patch")))
+        });
+        fixture.run(&format!("voldrain uncordon node-{node_index} --label patch"));
+    }
+    probe.finish(&mut fixture, &title);
+    fixture.guest.run("for device in /dev/nvme*n*; do read -r name <$device; [ $name = $device ]; done");
+    fixture.assert_no_reconnection();
+    fixture.guest.assert_no_kernel_errors();
 }
 
 fn target_failure_with_nvme_cli_is_measured(kernel: Kernel) {
