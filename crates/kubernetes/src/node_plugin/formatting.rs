@@ -16,6 +16,8 @@ const BLKID_NOT_FOUND: i32 = 2;
 const E2FSCK_UNCORRECTED: i32 = 4;
 /// The signatures that blkid knows are within this distance of either end.
 pub(super) const PROBED_BYTES: u64 = 5 << 20;
+/// The allocator of each thread that has formatted a volume keeps a buffer of this size.
+const READ_BYTES: usize = 256 << 10;
 /// The superblocks of ext4 and XFS and most other signatures are here. mkfs.ext4 writes its own last.
 const HEADER_BYTES: usize = 2048;
 /// Proves that a run of mkfs.xfs by this driver has not ended. `sb_inprogress` alone does not, because a repair
@@ -52,11 +54,15 @@ fn find_signature(
     }
     // While `file` is open, these reads stay in the page cache for the second probe.
     let length = PROBED_BYTES.min(size_bytes);
-    let start = read_bytes(file, 0, length as usize)?;
-    read_bytes(file, size_bytes - length, length as usize)?;
+    for start in [0, size_bytes - length] {
+        for offset in (0..length).step_by(READ_BYTES) {
+            read_bytes(file, start + offset, READ_BYTES.min((length - offset) as usize))?;
+        }
+    }
+    let header = read_bytes(file, 0, HEADER_BYTES.min(length as usize))?;
     let found = probe()?;
     ensure!(
-        found.is_some() || start.iter().take(HEADER_BYTES).all(|&byte| byte == 0),
+        found.is_some() || header.iter().all(|&byte| byte == 0),
         "the volume has data without a known signature, so it is not formatted; repair its file system, or erase \
          it with blkdiscard"
     );

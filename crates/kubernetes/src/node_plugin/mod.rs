@@ -6,6 +6,7 @@ mod formatting;
 mod host;
 mod mounts;
 mod registration;
+mod staging_limit;
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ use voldrain_nvme::server::MAX_NAMESPACE_COUNT;
 
 use self::encryption::{Encryption, close_mappings, find_mapping, grow_mapping, zero_unwritten_blocks};
 use self::host::{Host, HostArgs};
+use self::staging_limit::StagingLimit;
 use crate::csi::node_service_capability::{Rpc, rpc};
 use crate::csi::volume_usage::Unit;
 use crate::csi::*;
@@ -31,13 +33,21 @@ pub struct Args {
     /// The kubelet's plugins_registry directory
     #[arg(long, value_name = "DIR")]
     registration_dir: PathBuf,
+    /// The most volumes that Kubernetes schedules on this machine
+    #[arg(long, value_name = "COUNT", default_value_t = 1024, value_parser = 1..=MAX_NAMESPACE_COUNT as i64)]
+    max_volumes: i64,
     #[command(flatten)]
     host: HostArgs,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let host = Arc::new(Host::start(args.host).await?);
-    let service = NodeService { host: host.clone(), busy_volumes: Arc::default() };
+    let service = NodeService {
+        host: host.clone(),
+        max_volume_count: args.max_volumes,
+        busy_volumes: Arc::default(),
+        staging_limit: StagingLimit::default(),
+    };
     let server = tonic::transport::Server::builder()
         .add_service(identity_server::IdentityServer::new(IdentityService))
         .add_service(node_server::NodeServer::new(service))
@@ -59,7 +69,9 @@ fn require_path(name: &str, value: &str) -> Result<PathBuf, Status> {
 
 struct NodeService {
     host: Arc<Host>,
+    max_volume_count: i64,
     busy_volumes: Arc<Mutex<HashSet<String>>>,
+    staging_limit: StagingLimit,
 }
 
 impl NodeService {
@@ -167,7 +179,7 @@ impl node_server::Node for NodeService {
         let node_id = self.host.host_nqn.clone();
         Ok(Response::new(NodeGetInfoResponse {
             node_id,
-            max_volumes_per_node: MAX_NAMESPACE_COUNT as i64,
+            max_volumes_per_node: self.max_volume_count,
             accessible_topology: Some(build_topology()),
         }))
     }
@@ -185,7 +197,7 @@ impl node_server::Node for NodeService {
             let can_grow = is_copy && mounts::is_mounted(&path, &device)? && !mounts::is_read_only(&path)?;
             if can_grow { mounts::grow_file_system(&device, &path) } else { Ok(()) }
         };
-        self.run_exclusively(&request.volume_id, stage).await
+        self.staging_limit.run_call(self.run_exclusively(&request.volume_id, stage)).await
     }
 
     async fn node_unstage_volume(&self, request: Request<NodeUnstageVolumeRequest>) -> Reply<Empty> {

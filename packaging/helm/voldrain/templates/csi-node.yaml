@@ -37,6 +37,9 @@ spec:
             - --registration-dir={{ $kubelet }}/plugins_registry
             - --state-dir=/state
             - --secret-lifetime={{ .Values.hosts.secretLifetime }}
+            {{- with .Values.hosts.maxVolumes }}
+            - --max-volumes={{ int . }}
+            {{- end }}
             {{- if not .Values.hosts.authentication }}
             - --no-authentication
             {{- end }}
