@@ -1,11 +1,45 @@
 # shellcheck shell=bash
-# Scenarios of the chart's optional settings. `driver_failover` loses a storage node, and must be the last.
+# Scenarios of the chart's optional settings. `encryption` must follow `machines`, whose restart of the storage pods
+# also gives them a repository. `driver_failover` loses a storage node, and must be the last.
+
+# Starts an S3 server with TLS on the bridge, puts its files into the Secret `repository`, and writes the nodes'
+# configuration for it to $RIG/s3/node.toml.
+start_s3_server() {
+    local directory=$RIG/s3 secret
+    secret=$(openssl rand -hex 16)
+    mkdir -p "$directory/secret"
+    jq -n --arg secretKey "$secret" '{identities: [{name: "rig", credentials: [{accessKey: "rig", $secretKey}], actions: ["Admin"]}]}' >"$directory/s3.json"
+    (cd "$directory" && exec "$SEAWEEDFS/bin/weed" server -dir=. -ip=127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB=1024 \
+        -volume.max=32 -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.config=s3.json -s3.port.iceberg=0 -s3.localSocket=s3.sock \
+        -s3.ip.bind="$API_ADDRESS" -s3.cert.file="$RIG/api.crt" -s3.key.file="$RIG/api.key") >"$RIG/s3.log" 2>&1 &
+    echo "user = rig:$secret" >"$directory/curl.config"
+    printf '%s\n' 'aws_access_key_id = rig' "aws_secret_access_key = $secret" >"$directory/secret/credentials"
+    openssl rand -hex 32 >"$directory/secret/key"
+    kubectl create secret generic repository --from-file "$directory/secret" --from-file "ca.crt=$RIG/share/api.crt" >/dev/null
+    cat >"$directory/node.toml" <<TOML
+shards = 1
+capacity = "20GiB"
+[repositories.offsite]
+url = "s3://backups"
+endpoint = "https://$API_ADDRESS:8333"
+credentials_file = "/repositories/credentials"
+ca_file = "/repositories/ca.crt"
+key_file = "/repositories/key"
+TOML
+}
+
+create_bucket() {
+    curl --fail --noproxy '*' --cacert "$RIG/share/api.crt" --config "$RIG/s3/curl.config" --aws-sigv4 aws:amz:us-east-1:s3 \
+        --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' -X PUT "https://$API_ADDRESS:8333/backups"
+}
 
 check_machines() {
     local node
     for node in "${STORAGE_NODES[@]}"; do mkdir -p "$RIG/$node/lib/disks/"{a,b}/data; done
+    start_s3_server
     change_values --set storage.disksDirectory=/var/lib/disks --set 'storage.disks={/var/lib/disks/a/data,/var/lib/disks/b/data}' \
-        --set "storage.networks={203.0.113.0/24,$STORAGE_PREFIX.0/24}"
+        --set "storage.networks={203.0.113.0/24,$STORAGE_PREFIX.0/24}" \
+        --set storage.repositorySecret=repository --set-file "storage.configuration=$RIG/s3/node.toml"
     wait_until_upgraded
     check_json "all(.nvme_endpoint, .replication_endpoint | startswith(\"$STORAGE_PREFIX.\"))" run_voldrain get nodes >/dev/null ||
         fail "a node advertises an address outside storage.networks"
@@ -53,8 +87,15 @@ has_no_mapping() {
     [ "$(kubectl exec "$(find_pod csi-node "$1")" -c driver -- dmsetup ls)" = 'No devices found' ]
 }
 
+# Binds a claim named $1 to the voldrain volume $1, with the settings of the PersistentVolume $2.
+bind_static_claim() {
+    kubectl get pv "$2" -o json | jq --arg name "$1" --arg handle "$1=$(run_voldrain get volumes "$1" -o json | jq -r '.[0].uuid')" \
+        '{apiVersion, kind, metadata: {$name}, spec: (.spec | del(.claimRef) | .csi.volumeHandle = $handle)}' | kubectl apply -f - >/dev/null
+    format_claim "$1" encrypted 128Mi | sed "s/storageClassName/volumeName: $1, &/" | kubectl apply -f - >/dev/null
+}
+
 check_encryption() {
-    local volume text=text-that-must-stay-secret
+    local volume backup_id text=text-that-must-stay-secret
     { format_claim secret encrypted 64Mi && format_claim secret-block encrypted 8Mi Block; } | kubectl apply -f - >/dev/null
     set_secret other=value
     start_pod_after_refusal 'has no key' passphrase=right secret-writer guest-1 secret \
@@ -65,6 +106,11 @@ check_encryption() {
     grow_claim secret "$volume"
     (($(kubectl exec secret-writer -- df --output=size -B 1 /data | tail -n 1) > 100 << 20)) || fail "the pod does not see the new size"
     log_step "the encrypted volume has grown"
+    wait_until create_bucket
+    run_voldrain backup volume "$volume" --repository offsite >/dev/null
+    kubectl exec secret-writer -- bash -c 'echo increment >/data/second; sync /data/second'
+    run_voldrain backup volume "$volume" --repository offsite >/dev/null
+    kubectl exec secret-writer -- bash -c 'echo later >/data/second; sync /data/second'
     wait_until kubectl exec secret-block -- test -e /tmp/written
     [ "$(kubectl exec secret-block -- head -n 1 /data)" = $text ] || fail "the raw block volume lost its data"
     delete_pod secret-block
@@ -81,13 +127,19 @@ check_encryption() {
     volume=$(kubectl get pvc secret -o 'jsonpath={.spec.volumeName}')
     run_voldrain create snapshot monday --volume "$volume" >/dev/null
     run_voldrain create volume clone --from-snapshot "$volume@monday" --owner volumes/voldrain-csi >/dev/null
-    kubectl get pv "$volume" -o json | jq --arg handle "$(run_voldrain get volumes clone -o json | jq -r '"clone=\(.[0].uuid)"')" \
-        '{apiVersion, kind, metadata: {name: "clone"}, spec: (.spec | del(.claimRef) | .csi.volumeHandle = $handle)}' | kubectl apply -f - >/dev/null
-    format_claim clone encrypted 128Mi | sed 's/storageClassName/volumeName: clone, &/' | kubectl apply -f - >/dev/null
+    bind_static_claim clone "$volume"
+    backup_id=$(run_voldrain get backups --repository offsite -o json | jq -er 'select(length == 2)[1].id')
+    run_voldrain create volume restored --from-backup "$backup_id" --owner volumes/voldrain-csi >/dev/null
+    bind_static_claim restored "$volume"
     set_secret passphrase=wrong
     start_pod_after_refusal 'does not unlock' $'passphrase=right\n' secret-reader guest-2 clone 'sleep infinity'
     [ "$(kubectl exec secret-reader -- cat /data/file)" = $text ] || fail "the clone lacks the data"
+
+    log_step "an incremental backup of the mounted volume opens with that passphrase"
+    start_pod restored-reader guest-1 restored 'sleep infinity'
+    [ "$(kubectl exec restored-reader -- cat /data/file /data/second)" = "$text"$'\nincrement' ] || fail "the restored volume lacks the data of its backup"
     delete_pod secret-reader
+    delete_pod restored-reader
 }
 
 # Whether the driver of the CSI controller on the machine $1 answers.
