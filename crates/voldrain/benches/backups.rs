@@ -99,6 +99,8 @@ async fn main() {
     time_command(&workspace, "export", size_mib, "export v exported").await;
     assert_exported(&workspace).await;
     time_command(&workspace, "backup", size_mib, "backup volume v --repository r").await;
+    // The first writes to a new bucket wait for SeaweedFS.
+    time_command(&workspace, "second full backup", size_mib, "backup volume v --repository r --full").await;
     let changed_bytes = change_blocks(&workspace, &image, size_mib).await;
     let backup =
         time_command(&workspace, "increment", changed_bytes / MIB, "backup volume v --repository r").await;
