@@ -16,6 +16,10 @@ use crate::codec::{Command, Notice, Status};
 /// requests further scans, this long after it has announced a growth.
 const GROWTH_RESCAN_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(16)];
 const MIN_RESCAN_DELAY: Duration = Duration::from_secs(1);
+/// Linux visits every namespace when it reads the ANA log. So beyond this many namespaces, a scan gets one notice when it
+/// is complete or has paused for `SCAN_PAUSE`, and not one for each.
+const MAX_NOTIFIED_NAMESPACE_COUNT: usize = 128;
+const SCAN_PAUSE: Duration = Duration::from_secs(1);
 
 /// How far Linux has come with a namespace that is new to the association. It reads the descriptors, identifies the
 /// namespace, ignores it if another NSID on any controller still has its UUID, and otherwise identifies it again.
@@ -39,6 +43,8 @@ pub(super) struct Scans {
     /// Linux can leave a new path disabled if it scans another path of that namespace at the same time, and no command
     /// shows that. Only a further scan enables the path, so one follows the latest addition.
     addition_rescan_at: Option<Timestamp>,
+    /// When the ANA notice for the namespaces that were identified without one is due.
+    ana_notice_at: Option<Timestamp>,
     /// `HostStatus::unidentified_volumes` lists volumes that have been identified since.
     is_status_outdated: bool,
 }
@@ -47,6 +53,7 @@ impl Scans {
     pub fn has_pending_work(&self) -> bool {
         self.is_status_outdated
             || self.addition_rescan_at.is_some()
+            || self.ana_notice_at.is_some()
             || !(self.withheld_namespaces.is_empty()
                 && self.additions.is_empty()
                 && self.growth_rescan_times.is_empty())
@@ -133,8 +140,13 @@ impl NvmeServer {
             association.scans.is_status_outdated = true;
             let is_scan_complete =
                 self.hosts[&host].namespaces.len() == association.identified_namespaces.len();
+            let is_deferred =
+                !is_scan_complete && association.identified_namespaces.len() > MAX_NOTIFIED_NAMESPACE_COUNT;
+            association.scans.ana_notice_at = is_deferred.then_some(now + SCAN_PAUSE);
             // Older Linux releases do not read the ANA log again after they add a namespace.
-            self.raise_notice(key, Notice::AnaChanged);
+            if !is_deferred {
+                self.raise_notice(key, Notice::AnaChanged);
+            }
             if is_scan_complete {
                 self.report_host_status(host);
             }
@@ -196,6 +208,7 @@ impl NvmeServer {
         for addition in scans.additions.values_mut().filter(|addition| addition.rescan_at <= now) {
             (addition.rescan_at, is_rescan_due) = (Timestamp::MAX, true);
         }
+        let is_ana_notice_due = scans.ana_notice_at.take_if(|time| *time <= now).is_some();
         let is_status_outdated = std::mem::take(&mut scans.is_status_outdated);
         for nsid in scans.withheld_namespaces.clone() {
             self.announce_if_reportable(now, key, host, nsid);
@@ -206,6 +219,9 @@ impl NvmeServer {
             if self.hosts.get(&host).is_some_and(Host::has_shared_groups) {
                 self.raise_notice(key, Notice::AnaChanged);
             }
+        }
+        if is_ana_notice_due {
+            self.raise_notice(key, Notice::AnaChanged);
         }
         if is_status_outdated {
             self.report_host_status(host);

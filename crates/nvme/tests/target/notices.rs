@@ -132,6 +132,35 @@ fn host_that_connects_with_many_namespaces_gets_one_group_for_each_state() {
 }
 
 #[test]
+fn long_scan_gets_one_notice_when_it_pauses_and_one_when_it_is_complete() {
+    let (mut fixture, _) = Fixture::new_serving();
+    let records = (100..300).map(|nsid| create_record(VolumeId(nsid.into()), HOST, nsid));
+    let assignments = records.flat_map(|record| assign_record(record).assignments).collect();
+    fixture.apply_update(Update { assignments, ..Update::default() });
+    let admin = fixture.connect_admin(HOST_NQN, SUBSYSTEM_NQN);
+    let identify_namespaces = |fixture: &mut Fixture, nsids: std::ops::Range<u32>| {
+        for nsid in nsids {
+            fixture.fetch_page(admin, Operation::Identify { kind: identify_kind::NAMESPACE, nsid });
+        }
+    };
+    let read_log =
+        Operation::GetLogPage { log_id: log_id::ANA, retain_event: false, offset: 0, length: 4096 };
+    identify_namespaces(&mut fixture, 100..250);
+    fixture.fetch_page(admin, read_log);
+    fixture.send_event_request(admin);
+    identify_namespaces(&mut fixture, 250..260);
+    assert_eq!(fixture.receive_pdu(admin), None);
+    fixture.advance_time(std::time::Duration::from_secs(2));
+    assert_eq!(fixture.receive_notice(admin), Notice::AnaChanged);
+
+    fixture.fetch_page(admin, read_log);
+    identify_namespaces(&mut fixture, 260..300);
+    fixture.fetch_page(admin, IDENTIFY_NAMESPACE);
+    fixture.send_event_request(admin);
+    assert_eq!(fixture.receive_notice(admin), Notice::AnaChanged);
+}
+
+#[test]
 fn persistent_discovery_connection_learns_of_a_new_node() {
     let (mut fixture, queues) = Fixture::new_serving();
     let discovery = fixture.connect_admin(HOST_NQN, DISCOVERY_NQN);
