@@ -141,6 +141,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Client library: one task a host, and fair admission](client-design.md)
 - [Client library: leaving a silent target](client-failover.md)
 - [Kubernetes](kubernetes.md)
+- [Many volumes on one host](many-volumes.md)
 - [A growth waits for every node](two-phase-growth.md)
 - [Import and export as a temporary host](import-export.md)
 

@@ -19,8 +19,19 @@ and 45,000 schedules must not load the control store. [The crate's README](../cr
   before and after its write, and withdraws a manifest that is not the newest and lacks packs.
 - **An error reply can quote a secret**, such as the session token in a signature mismatch. Every message has the secrets replaced before it reaches a status.
 - **A node with the wrong key** would have written a new volume's backups that no other node can read. A marker object binds the repository to one key.
+- **A write to a directory creates its parents.** An upload that lost its mount recreated the repository on the local disk, and later backups succeeded there. A repository that has objects and no marker is now refused,
+  and a manifest is written only if all its packs exist. Holding the directory open would also have worked, but `object_store` takes only paths.
 - **"No store write" is true of volumes only.** The first test asserted an unchanged revision, and failed: a snapshot is a log entry, so it advances its nodes' store positions as any host write does.
   The leader writes those at most 100 times a second for the whole fleet, with or without schedules.
+
+## 45,000 hourly schedules
+
+On six idle nodes, hourly snapshots and backups of 45,000 volumes caused 14.5 store transactions a second, against none before. Each volume's first snapshot wrote its reservation of snapshot space.
+The schedule now reserves that space in the write that sets it. [The benchmarks](../docs/benchmarks.md#schedules) have the patch cycle after that change. What remains on an idle fleet are the nodes' store positions,
+2.1 to 2.8 transactions a second on those six nodes, which any write of a host causes too.
+
+With 445,000 snapshots, ten for each volume, the leader had grown from 303 to 386 MiB, and a restarted one had every volume healthy after 2.8 s. A full day of 24 for each volume was not reached:
+at 4,500 snapshots a second offered, the three cores completed 1,600, and were busy with the timers of 7,500 active targets on each shard.
 
 ## Sparse exports
 
@@ -39,6 +50,17 @@ That export now takes 0.05 s on tmpfs. The earlier figure is from a saturated ma
 | Backup to SeaweedFS | 5.0 to 6.2 | 4.8 to 5.3 | The node uses one core of four, so it mostly waits for the server's PUTs. The server was not profiled |
 | Restore | 2.6 to 3.0 | 7.0 to 7.8 | About one core for each node's only shard |
 | Import | 5.7 to 8.0 | 10.3 to 13.9 | The same writes, and the target also receives the data and serves the reads that verify it |
+
+**A wrong guess:** the 358 MiB/s to SeaweedFS were taken for the rate of its PUTs. They were the first backup into a bucket of a server that had just started. A second full backup
+takes the same CPU time on the nodes and a third of the time. With `curl` alone, the first PUT of 16 MiB to a new server took 19 s on a busy machine, and the next ones 0.2 s each. Why the server waits was not examined.
+
+| 2 GiB, MiB/s in each of three runs | First backup | Second full backup |
+|---|---|---|
+| Eight packs at a time, in order | 436, 250, 250 | 413, 703, 703 |
+| The next pack starts when any has ended | 258, 257, 345 | 769, 704, 700 |
+| The same over TLS | 249, 258, 331 | 649, 700, 701 |
+
+The unordered uploads gained nothing, and were not kept. The run with 413 also exported at a fifth of the usual rate.
 
 **A wrong guess:** the import's single thread was taken for its limit. With four threads, six runs on tmpfs gave 256 to 357 MiB/s, against 213 to 347 with one. The threads stay for
 `export --from-backup`, which from SeaweedFS rose from 841 to 928 MiB/s to 943 to 1,146. The import's next suspect is the target's shard, which was not measured alone.

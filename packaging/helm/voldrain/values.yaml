@@ -88,7 +88,7 @@ hosts:
   secretLifetime: 30days
   # The nodes whose pods may use volumes.
   nodeSelector: {}
-  # The most volumes that Kubernetes schedules on one of them, up to 16384. No higher value is tested on Linux.
+  # The most volumes that Kubernetes schedules on one of them, up to 16384. Linux is tested with at most 2048.
   maxVolumes: 1024
   kubeletDirectory: /var/lib/kubelet
 
