@@ -13,6 +13,7 @@ use voldrain_types::{
 use crate::disk_monitor::DiskMonitors;
 use crate::flow::{Charge, Credits, Grants, Resource};
 use crate::health_meter::HealthMeter;
+use crate::late_sources::LateSources;
 use crate::lease::Lease;
 use crate::links::Links;
 use crate::masking::Masking;
@@ -82,6 +83,7 @@ pub(crate) struct Context<S: ?Sized = dyn ReplicaStore> {
     pub deferred_readers: Vec<VolumeId>,
     pub served_scans: BTreeMap<u64, ServedScan>,
     pub requested_scans: BTreeMap<u64, RequestedScan>,
+    pub late_sources: LateSources,
     /// The answers to the writes of each running fill, by the tag that they share.
     pub fill_writes: FxHashMap<u64, FillWrites>,
     pub statistics: ReplicationStatistics,
@@ -113,6 +115,7 @@ impl<S> Context<S> {
             deferred_readers: Vec::new(),
             served_scans: BTreeMap::new(),
             requested_scans: BTreeMap::new(),
+            late_sources: LateSources::default(),
             fill_writes: FxHashMap::default(),
             statistics: ReplicationStatistics::default(),
             last_tag: 0,

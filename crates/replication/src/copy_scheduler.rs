@@ -22,6 +22,7 @@ use crate::block_source::{CopyEnv, CopyOptions};
 use crate::catch_up::{CatchUp, get_copy_urgency, is_additional_replica};
 use crate::context::Context;
 use crate::copy_window::CopyWindow;
+use crate::late_sources::abandon_late_request;
 use crate::message::ScanReply;
 use crate::promotion_delay::PromotionDelay;
 use crate::volume::Volume;
@@ -64,6 +65,7 @@ impl Limits {
 /// A copy that is requested and not installed.
 struct RequestedCopy {
     tag: u64,
+    volume: VolumeId,
     disk: DiskKey,
     max_bytes: usize,
     /// `None` if its latency includes the opening of a link, or has been recorded.
@@ -143,11 +145,26 @@ impl CopyScheduler {
         }
     }
 
-    pub fn has_waiting_work(&self) -> bool {
+    fn has_waiting_work(&self) -> bool {
         !self.queue.is_empty()
             || !self.received_copies.is_empty()
             || !self.fetching_volumes.is_empty()
             || self.promotion_delay.is_active()
+    }
+
+    pub fn has_timeouts(&self) -> bool {
+        self.has_waiting_work() || !self.requested_copies.is_empty()
+    }
+
+    /// Asks another source for each late copy into a gap.
+    pub fn handle_tick(&self, context: &mut Context, volumes: &FxHashMap<VolumeId, Volume>) {
+        for copy in &self.requested_copies {
+            if let Some(volume) =
+                volumes.get(&copy.volume).filter(|volume| volume.catch_up.is_in_first_round(copy.tag))
+            {
+                abandon_late_request(context, &volume.record, copy.tag);
+            }
+        }
     }
 
     pub fn has_pending_event(&self) -> bool {
@@ -375,7 +392,13 @@ impl CopyScheduler {
                     let is_link_up =
                         context.requested_scans[&tag].link.is_some_and(|key| context.links.is_up(key));
                     let sent_at = is_link_up.then_some(context.now);
-                    self.requested_copies.push(RequestedCopy { tag, disk, max_bytes: copy_bytes, sent_at });
+                    self.requested_copies.push(RequestedCopy {
+                        tag,
+                        volume: id,
+                        disk,
+                        max_bytes: copy_bytes,
+                        sent_at,
+                    });
                     if !limits.is_stalled(disk) {
                         (request_count, requested_bytes) = (request_count + 1, requested_bytes + copy_bytes);
                     }

@@ -15,6 +15,7 @@ mod disk_monitor;
 mod flow;
 mod health_meter;
 mod history_check;
+mod late_sources;
 mod lease;
 mod link_silence;
 mod links;

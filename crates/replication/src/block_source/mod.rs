@@ -162,6 +162,7 @@ impl BlockSource {
             member.replica == env.replica.id,
             !member.role.is_required(),
             links.is_peer_degraded(member.node, member.disk),
+            env.context.late_sources.is_late(env.context.now, member.node),
             // The requests of all volumes, so that a late source gets fewer.
             env.context.requested_scans.values().filter(|scan| scan.link == Some(bulk_link)).count(),
             // A new link takes four round trips and a handshake.

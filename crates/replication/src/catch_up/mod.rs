@@ -93,6 +93,11 @@ impl CatchUp {
             && replica.get_state(context).is_some_and(|state| !state.gaps.is_empty())
     }
 
+    /// Whether `tag` is a copy into a gap, in the first round over the sources since the last progress.
+    pub fn is_in_first_round(&self, tag: u64) -> bool {
+        self.gap_fill.source.has_request(tag) && self.backoff.get_delay().is_zero()
+    }
+
     /// Whether several rounds over all members have made no progress.
     pub fn has_no_source(&self) -> bool {
         self.backoff.is_at_maximum()

@@ -100,7 +100,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
             || self.are_links_outdated
             || self.store_positions.has_unsent_changes()
             || self.context.links.has_deadlines()
-            || self.copy_scheduler.has_waiting_work();
+            || self.copy_scheduler.has_timeouts();
         if has_timeouts {
             self.schedule_tick(now + TICK_INTERVAL);
         } else if !self.volumes.is_empty() || self.context.disk_monitors.has_hung_disk() {
@@ -254,6 +254,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         self.report_store_positions();
         self.send_store_positions();
         self.apply_link_timeouts();
+        self.copy_scheduler.handle_tick(&mut self.context, &self.volumes);
         if std::mem::take(&mut self.are_links_outdated) {
             self.update_persistent_links();
         }

@@ -106,6 +106,7 @@ impl<S: ReplicaStore + 'static> Replicator<S> {
         }
         let failed_scans = self.context.requested_scans.iter().filter(|(_, scan)| scan.link == Some(key));
         for tag in failed_scans.map(|(tag, _)| *tag).collect::<Vec<_>>() {
+            self.context.late_sources.avoid_node(self.context.now, key.node);
             self.handle_scan_reply(tag, None);
         }
     }

@@ -141,6 +141,39 @@ fn catch_up_of_a_slow_node_without_a_verdict_has_a_bound() -> Outcome {
     fleet.check_catch_up(seconds(11), 4, |_| {})
 }
 
+/// Cuts one source off from the returning node, once the catch-up has copied `copied_bytes`.
+fn check_catch_up_beside_silent_source(copied_bytes: u64) -> Outcome {
+    let (source, returning) = (Machine::Node(3), Machine::Node(RETURNING_NODE));
+    let mut fleet = Fleet::start(create_settings(0), 150)?;
+    // No link between them is needed but for copies.
+    for volume in 0..fleet.volume_count {
+        let volume_view = fleet.world.get_volume(volume).unwrap();
+        if volume_view.target_node == "node-3" {
+            let other = volume_view
+                .replicas
+                .iter()
+                .find(|replica| replica.role == Role::InSync && replica.node != "node-3");
+            fleet.world.submit_move(volume, other.unwrap().node["node-".len()..].parse().unwrap());
+        }
+    }
+    fleet.world.run_for(seconds(1))?;
+    fleet.check_catch_up(seconds(3), 4, |fleet| {
+        if fleet.world.get_coverage().catch_up_bytes >= copied_bytes {
+            fleet.world.block_traffic(source, returning);
+        }
+    })
+}
+
+#[test]
+fn catch_up_avoids_a_source_whose_link_does_not_open() -> Outcome {
+    check_catch_up_beside_silent_source(0)
+}
+
+#[test]
+fn catch_up_does_not_wait_for_a_source_that_falls_silent() -> Outcome {
+    check_catch_up_beside_silent_source(100 * 4096)
+}
+
 #[test]
 fn catch_up_finishes_on_a_congested_network() -> Outcome {
     // The smallest window is scaled down like the bandwidth, which carries a quarter of the offered load.
