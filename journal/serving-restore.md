@@ -36,6 +36,7 @@ Ten nodes and 300 volumes ran on 4 cores of a heavily loaded Intel Xeon machine,
 | 512 MiB | 0.2 s | 5.9 s |
 | 1 GiB | 0.3 s | 5.6 s |
 | 4 GiB, on 32 quiet AMD EPYC cores | 0.3 s | 5.6 s |
+| 16 MiB, 256 MiB and 1 GiB, with demotion, on 3 Intel Xeon cores | At most 0.6 s, for all six exposed volumes | 5.6 to 5.7 s |
 | 1 GiB, release 0.4.0 on another machine's disk | 33 and 51 s | Over 30 s, with I/O errors |
 
 With 768 MiB missed and 1,000 requests a second to those blocks, a read took 15 ms at the median and at most 79 ms. A kill of the target during that copy cost at most 85 ms, and so did the return of the crashed node, 87 ms. A restart of the first delta held reads for 2.6 s, because it is the only running source.
