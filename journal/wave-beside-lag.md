@@ -61,3 +61,11 @@ Sixty virtual machines with 4 AMD EPYC cores ran 9,000 volumes at 80,000 IOPS, w
 | Two machines have half of the bandwidth that they need | Over 51 | 19.5, 18.4, 4.1 |
 
 In the last run all but two moves had their epoch within 4 s. Those volumes had no replica on a schedulable node, and got a new one after 18 s, probably once the reaction budget allowed it.
+
+With all changes but that of a copy's source, 150 such machines with up to 63% steal gave these times for waves of five or six. Each row is one run.
+
+| Load | Drain | Retire | Catch up | Sum | Why the last was last |
+|---|---|---|---|---|---|
+| Carried | 1.0 | 1.4 | 3.0 | 5.4 | Close behind the median. The limit is 1.7 |
+| Carried, five waves of a rollout | 1.8 to 2.3 for both | | 2.5 to 9.5 | 4.8 to 11.3 | The two longest catch-ups were on machines with 54 and 59% steal. The measurement of the fifth wave ended at 7.9 s, before its last node |
+| 1 million IOPS offered, and 855,000 carried | 15.1 | 11.7 | 16.1 | **42.9** | The drain's 784 moves shared the pacer with 1,968 of load shedding. Deltas were still being added in the last second of the retirement, for a reason that was not established |
