@@ -51,6 +51,18 @@ In the first of the later runs the CPUs waited 111 s for the host's. A fourth ca
 
 **A bug that the simulator found.** A replica that was replaced during the delay got the notice, and never its end, so it stayed `syncing`. The end now goes to whichever replica the volume has.
 
+## Half of a rebuild went through the log
+
+Data bypassed the log from runs of 256 KiB, and a copy beside hosts is at most that long. So every shorter one was written twice, in the hosts' frames. A temporary counter gave the logged share of the copied bytes. Copies now bypass the log from 64 KiB, which is the allocator's shortest run for that.
+
+| Copy | Logged with 256 KiB, one run | With 64 KiB |
+|---|---|---|
+| Rebuild into a loaded node | 54% | 6 to 11%, in six runs with several sizes and counts of copies |
+| Rebuild into an empty node | 46% | 10 and 1% |
+| Balancing | 41% | 4 and 2% |
+
+The rates of those runs say nothing. Their machine had a control p99 of 8 ms to 4.8 s, and its CPUs waited up to 1,289 s for the host's in the later runs. The rebuilds ran at 17 to 177 MB/s with either threshold.
+
 ## What stands in the way
 
 - **One shard** cannot take 250 MB/s of scattered blocks or 800 of a rebuild beside 6,000 writes a second. A node has one shard for every 8 cores.
