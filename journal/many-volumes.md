@@ -18,7 +18,7 @@ so `blkid`, `mkfs.ext4` and `mount` were real. The plugin was a debug build.
 | Peak memory, MB | 294 | 1,348 | 3,104 | 3,949 | 4,749 |
 
 The plugin's time is linear. That of its children rises with the machine's mounts and devices, for a reason that was not examined. **The memory was the fault:** up to 512 threads each read 10 MiB to prove that a
-volume is empty, in a pod that requests 32 MiB. With eight calls at a time, 1,024 volumes took 367 MB and 17.8 s. Those reads are now 256 KiB each. A plain semaphore was rejected, because eight volumes whose I/O waits
+volume is empty, in a pod that requests 32 MiB. With eight calls at a time, 1,024 volumes took 367 MB and 17.8 s. With reads of 256 KiB too, they took 73 MB and 16.7 s. A plain semaphore was rejected, because eight volumes whose I/O waits
 would block all others. A call gives up its permit after 2 s instead.
 
 A `ReadWriteOncePod` volume or a read-only raw block volume still reads all of the machine's mounts when it is published. That was not timed.
