@@ -265,6 +265,17 @@ fn short_queue_of_one_receiver_drops_little() {
 }
 
 #[test]
+#[should_panic(expected = "one host dropped")]
+fn short_queue_of_one_host_drops_little() {
+    check_loaded_fleet(|world| {
+        world.set_host_bandwidth(0, BYTES_PER_SECOND);
+        let (drop_share, _) = overflow_queues(world, 0, 0)?;
+        assert!(drop_share < 0.15, "one host dropped {drop_share} of its bytes");
+        Ok(())
+    });
+}
+
+#[test]
 #[should_panic(expected = "a large write took")]
 fn large_writes_take_under_5_s_during_congestion() {
     check_loaded_fleet(|world| {
