@@ -52,3 +52,7 @@ beside a lagging member. "All" also has the [leader's changes](leader-load.md).
 
 With a hog or a cap, the longest pause of each of these runs was on a volume whose **host** ran on the slow machine. Under the hog, that machine's tunnel queued packets for up to 6 s, and by very different
 amounts from run to run, so one run cannot rank the builds. The first three runs reached their time limit during the read-back, which left 8,500 to 25,600 blocks unchecked.
+
+## 150 machines
+
+**Question.** Do the cures hold with more peers and more naturally slow machines, in overload and in a rollout, and does the leader keep up?
