@@ -277,6 +277,7 @@ impl ClusterState {
         if !is_serving || is_stalled || record.is_salvaging() {
             VolumeHealth::Unavailable
         } else if record.count_in_sync_members() < usize::from(record.replica_count)
+            || record.members.iter().any(|member| volume.is_member_unverified(member))
             || volume.stored.mismatched_block_count > 0
         {
             VolumeHealth::Degraded

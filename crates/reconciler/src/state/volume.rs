@@ -248,6 +248,16 @@ impl Volume {
         self.find_replica_status(member).is_some_and(|status| status.is_failed())
     }
 
+    /// Whether neither the target nor the node of a required `member` has reported it as intact. With demotion an
+    /// epoch serves before it has heard from every member, whose node may have restarted without its data.
+    pub fn is_member_unverified(&self, member: &Member) -> bool {
+        member.role.is_required()
+            && !self.is_member_ready(member)
+            && self
+                .find_replica_status(member)
+                .is_none_or(|status| status.is_failed() || status.is_incomplete())
+    }
+
     pub fn is_damaged(&self, member: &Member) -> bool {
         self.find_replica_status(member).is_some_and(|status| status.is_damaged())
     }

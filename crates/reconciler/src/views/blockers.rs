@@ -213,7 +213,9 @@ fn describe_volume_state(cluster: &ClusterState, volume: &Volume) -> Option<Stri
             "no replica is in sync; the target on {target} serves while it copies the blocks that it lacks"
         ));
     } else if volume.health == VolumeHealth::Degraded {
-        let nodes = list_nodes(&|member| member.is_full() && member.role != Role::InSync);
+        let nodes = list_nodes(&|member| {
+            member.is_full() && member.role != Role::InSync || volume.is_member_unverified(member)
+        });
         let backfilling = list_nodes(&Member::is_backfilling);
         if let Some(description) = describe_missing_source(cluster, volume) {
             return Some(description);

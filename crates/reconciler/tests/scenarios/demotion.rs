@@ -353,3 +353,18 @@ fn readmission_reconciles_its_volume_only_if_a_pass_has_seen_the_grant() {
         assert_eq!(model.core.get_change_count() > change_count, has_pass);
     }
 }
+
+#[test]
+fn volume_that_serves_without_a_member_is_degraded_if_that_has_failed() {
+    let mut model = Model::new(3, 3);
+    // With this `min_copies` the member is not dropped.
+    model.create_volumes(vec![api::VolumeSpec { min_copies: Some(3), ..build_spec("volume", &[0, 1, 2]) }]);
+    model.change_node(2, |node| node.has_pending_replicas = true);
+    model.run_for(SECOND);
+    assert_eq!(model.get_volume().health, api::VolumeHealth::Healthy);
+    model.change_node(2, |node| node.has_failed_storage = true);
+    model.run_for(SECOND / 10);
+    let volume = model.get_volume();
+    assert_eq!(model.get_role(2), Some(Role::InSync));
+    assert_eq!(volume.health, api::VolumeHealth::Degraded, "{volume:?}");
+}

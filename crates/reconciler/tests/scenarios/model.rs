@@ -51,6 +51,8 @@ pub struct ModelNode {
     pub has_lost_blocks: bool,
     /// Its full replicas that are syncing do not become ready.
     pub is_copying_stalled: bool,
+    /// Targets have reached no conclusion about its replicas.
+    pub has_pending_replicas: bool,
     /// Targets report that its replicas time out, its own targets too.
     pub has_replica_timeouts: bool,
     /// It deletes no replica, as while a recorded disk is absent.
@@ -654,7 +656,9 @@ impl Model {
                 && (node.blocks_inbound_links
                     || target.blocks_outbound_links
                     || node.blocked_sources.contains(&self.indexes[&record.target_node]));
-            if !node.is_running || is_blocked {
+            if node.has_pending_replicas {
+                MemberHealth::Pending
+            } else if !node.is_running || is_blocked {
                 MemberHealth::Failed(FailureReason::Unreachable)
             } else if node.frozen_since.is_some_and(|since| self.now >= since + MEMBER_TIMEOUT)
                 || (node.has_silent_links && member.node != record.target_node)
