@@ -56,3 +56,36 @@ amounts from run to run, so one run cannot rank the builds. The first three runs
 ## 150 machines
 
 **Question.** Do the cures hold with more peers and more naturally slow machines, in overload and in a rollout, and does the leader keep up?
+
+**Answer.** They hold. No run had an I/O error, a wrong read or a pause over 5 s. The build is c70b82a3, which also limits the commands of a host whose own network is congested. The method is the same, with 22,500
+volumes, 200,000 IOPS and waves of five nodes. Steal averaged 9 to 12%, and reached 63%. That is half of the full-size run's average, so **these runs do not show that 300 machines would pass.** All pilots
+together took 283 core-hours.
+
+| Run | Worst pause, s | Failovers in the run; the prefill | Switchovers | Write p50; p99, ms | Round trip: p50; p99, ms | Cores of a machine: computing; sending; disk; waiting; stolen | Packets a request |
+|---|---|---|---|---|---|---|---|
+| Plain | 0.57 | 0; 0 | 1,213 | 14; 1,368 | 3.1; 49 | 0.47; 1.51; 0.11; 1.52; 0.39 | 13.2 |
+| Without demotion | 1.3 | 0; 0 | 1,431 | 13; 245 | 2.9; 63 | 0.45; 1.49; 0.11; 1.61; 0.36 | 13.1 |
+| Hog | 3.4 | 1; 139 | 1,347 | 19; 1,237 | 3.6; 122 | 0.50; 1.45; 0.11; 1.45; 0.49 | 12.9 |
+| Cap | 3.2 | 0; 128 | 933 | 16; 4,751 | 3.1; 59 | 0.47; 1.51; 0.10; 1.54; 0.37 | 13.2 |
+| 1 million offered, 855,000 completed | 4.3 | 0; 0 | **9,347** | 115; 5,505 | 20; 112 | 0.74; 1.88; 0.07; 0.91; 0.40 | 4.8 |
+| Rollout | 2.1 | **187** beside the crash's 185; 0 | 4,001 | 13; 5,046 | 2.9; 61 | 0.44; 1.44; 0.11; 1.57; 0.45 | 13.5 |
+
+A request's limit is two round trips. Requests that were unsent after 5 s were dropped, so a p99 near 5 s is the backlog of the busiest volumes.
+
+Seconds until half, 90% and all of a wave's nodes had finished, after the limit, which is counted as [at full size](full-size-first-run.md#results). Each last node was close behind the median.
+
+| Run | Drain | Retire | Catch up | Sum for the last |
+|---|---|---|---|---|
+| Plain | 0.03: 1.0, 1.0, 1.0 | 0.04: 1.3, 1.4, 1.4 | 1.6: 2.9, 3.0, 3.0 | 5.4 |
+| Without demotion | 0.03: 1.2, 1.4, 1.4 | 0.04: 0.8, 1.0, 1.0 | 2.2: 2.3, 3.2, 3.2 | 5.6 |
+| Hog | 0.03: 1.1, 1.2, 1.2 | 0.03: 1.2, 1.3, 1.3 | 2.2: 2.6, 2.9, 2.9 | 5.4 |
+| Cap | 0.03: 1.5, 1.5, 1.5 | 0.03: 1.2, 1.2, 1.2 | 2.1: 2.5, 2.9, 2.9 | 5.6 |
+| 1 million offered | 0.15: 14, 15, 15 | 0.17: 11, 12, 12 | 4.5: 16, 16, 16 | **43** |
+
+- **Demotion by itself** cut the worst pause from 1.3 to 0.57 s, in one pair of runs. Without it the longest pauses waited for one replica's link, and with it for a target's own machine. Its standing deltas added 0.4 s to
+  the retirement, and nothing to the wave. The write p99 was worse with it, and that figure varies twentyfold between these runs.
+- **With a hog or a cap,** the longest pauses were on volumes whose hosts ran on the slow machine. The machine with the heavier hog also missed its heartbeats repeatedly.
+- **In overload** the wave had about 700 targets, and load shedding moved the rest, although the whole fleet was overloaded. One volume waited 13 s for a link. The next longest pause was 1.9 s.
+- **The rollout** restarted the leader's machine, and one node was killed in its second wave. Its waves took 11, 4.8, 5.0, 5.3 and over 7.9 s: the run reached its time limit during the last catch-up. It needed no intervention, but the
+  health gate held two waves beside noisy machines. Shortly after the change of leader, one running node counted as offline for 55 ms, which caused the 187 failovers.
+- **The leader** used 0.24 cores for its streams and 0.22 for its event loop.
