@@ -87,5 +87,5 @@ Seconds until half, 90% and all of a wave's nodes had finished, after the limit,
 - **With a hog or a cap,** the longest pauses were on volumes whose hosts ran on the slow machine. The machine with the heavier hog also missed its heartbeats repeatedly.
 - **In overload** the wave had about 700 targets, and load shedding moved the rest, although the whole fleet was overloaded. One volume waited 13 s for a link. The next longest pause was 1.9 s.
 - **The rollout** restarted the leader's machine, and one node was killed in its second wave. Its waves took 11, 4.8, 5.0, 5.3 and over 7.9 s: the run reached its time limit during the last catch-up. It needed no intervention, but the
-  health gate held two waves beside noisy machines. Shortly after the change of leader, one running node counted as offline for 55 ms, which caused the 187 failovers.
+  health gate held two waves beside noisy machines. About 15 s after the change of leader, one running node counted as offline for 55 ms, which caused the 187 failovers.
 - **The leader** used 0.24 cores for its streams and 0.22 for its event loop.
