@@ -248,14 +248,12 @@ impl Volume {
         self.find_replica_status(member).is_some_and(|status| status.is_failed())
     }
 
-    /// Whether neither the target nor the node of a required `member` has reported it as intact. With demotion an
-    /// epoch serves before it has heard from every member, whose node may have restarted without its data.
+    /// Whether neither the target nor the node of a required `member` vouches for it. With demotion an epoch serves
+    /// without one member, whose replica may be damaged, or the empty replacement of a damaged one.
     pub fn is_member_unverified(&self, member: &Member) -> bool {
         member.role.is_required()
             && !self.is_member_ready(member)
-            && self
-                .find_replica_status(member)
-                .is_none_or(|status| status.is_failed() || status.is_incomplete())
+            && self.find_replica_status(member).is_none_or(|status| !status.is_trusted())
     }
 
     pub fn is_damaged(&self, member: &Member) -> bool {
