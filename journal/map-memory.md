@@ -35,4 +35,6 @@ The same pattern ran again on a later build, on a virtio disk under ext4. Ten ti
 | 100 TiB | 800; 328 | 0.54 | 1,120 | 142 |
 | 200 TiB, with one block in each 128 MiB on average | 467; 485 | 0.9 | 2.6 | Not measured |
 
-Memory grows by about 6 MiB for each TiB of this pattern, or 85 bytes for each written block. The p99 is no higher after the crash than before it in three of the four runs, so the cold map is not its cause. Both measurements follow a fill of 12 to 60 GB at full speed, and whether the virtual disk or the store is slow then was not established.
+With less data, `bench io --shapes crash-restart` ran once for each span on tmpfs and three busy Intel Xeon cores. The cluster took 211 MiB for 640 MiB of single blocks in 20 TiB, and 265 MiB for 1.6 GiB in 200 TiB. The node was ready 0.43 and 0.71 s after the crash.
+
+Memory in the first pattern grows by about 6 MiB for each TiB, or 85 bytes for each written block. The p99 is no higher after the crash than before it in three of the four runs, so the cold map is not its cause. Both measurements follow a fill of 12 to 60 GB at full speed, and whether the virtual disk or the store is slow then was not established.
