@@ -16,6 +16,8 @@ const MIN_COMMON_COUNT: usize = 3;
 /// The slowest of a lossy host's connections waits for several more retransmissions than the common ones.
 const TIMEOUT_MULTIPLE: u32 = 5;
 const MAX_TIMEOUT: Duration = Duration::from_secs(15);
+/// A shorter common peak extends no timeout, so that noisy machines keep the pause of a failover.
+const MAX_NOISE_PEAK: Duration = Duration::from_millis(150);
 /// A longer common round trip lowers the limit. Nodes keep their own queues below it.
 const TARGET_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// A round trip is a sample of the present queue for this long, and for its own duration.
@@ -79,7 +81,8 @@ impl HostCongestion {
         }
         self.next_adjustment_at = now + ADJUSTMENT_INTERVAL;
         let peak = find_common_round_trip(nodes.clone().map(|node| node.peak.get_delay(now)));
-        self.min_timeout = (peak * TIMEOUT_MULTIPLE).min(MAX_TIMEOUT);
+        self.min_timeout =
+            if peak > MAX_NOISE_PEAK { (peak * TIMEOUT_MULTIPLE).min(MAX_TIMEOUT) } else { Duration::ZERO };
         // The common one of the present round trips that began at `start` or later.
         let find_round_trip = |start: Timestamp| {
             find_common_round_trip(nodes.clone().map(|node| {
@@ -137,6 +140,14 @@ mod tests {
             let congestion = observe_late_answers(node_count, late_count, 1);
             assert_eq!(congestion.extend_timeout(Duration::ZERO).as_secs(), expected_s);
         }
+    }
+
+    #[test]
+    fn noise_on_all_nodes_extends_no_timeout() {
+        let (mut congestion, mut node) = (HostCongestion::default(), RoundTrips::default());
+        node.record_round_trip(ROUND_TRIP, Duration::from_millis(100));
+        congestion.update(ROUND_TRIP, [node; 3].into_iter(), QUEUE_DEPTH);
+        assert_eq!(congestion.extend_timeout(Duration::ZERO), Duration::ZERO);
     }
 
     #[test]
