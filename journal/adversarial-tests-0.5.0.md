@@ -37,6 +37,8 @@ The runs used builds of the `dev` profile, on three or four cores of an overload
 | Exports through a view of a snapshot | 66 exports, each beside a kill, a freeze, a retirement, writes or a deletion | 62 were exact. Four failed after 30 s, because their volume was deleted by force |
 | Load shedding | One of ten nodes at 3 Mbit/s, while three others retired, another crashed and the leader restarted | No error or wrong read, and every drain completed. **The retirement had a pause of 8.8 s,** in one run |
 | A switchover beside a lagging replica | `inherited-lag`: 25 moves while a follower was frozen (9) or its disk slow (16), each followed by a search of the files and by crashes, 18 with power loss | No violation. **At first a frozen follower held the move,** whose preparation needed an answer from every required member. That is fixed. One early build also waited for a slow disk, for an unknown reason |
+| Snapshots during a resync beside a delta | `clones-and-reverts` corrupted data blocks on the only full replica while two others caught up | **A snapshot lost a block to one faulty disk,** although the delta had it. A script then lost snapshots in 3 of 3 rounds |
+| The fix: the repair asks deltas, which stay until it has | 16 rounds of that script, with kills of the receiver, the delta, the target or the leader | All snapshots were exact in 13. In the other three the delta was corrupted too, and the exports were refused. The delta was always removed, after 3.5 to 12 s |
 
 The first 26 audit runs whose reports were kept had 321 faults and 63 million requests, without a lost write or a wrong read. Four ended with a violation: the snapshot's repair, the run in which no shard moved,
 `store-restore` before its change, and a pause of 7.8 s under overload without demotion. The report of the pause of 5.6 s with demotion was overwritten.

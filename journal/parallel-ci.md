@@ -46,6 +46,26 @@ Beside other work at a load average of 300, no rig's emulated guests started wit
 With `integrations` beside `tests`, the load average reached 150 to 200, and `one_of_30_nodes_that_returns_with_a_slow_disk_holds_the_rollout_and_is_named` failed in one of four runs. The gate suspected the canary's
 disk, never degraded it, and released the next wave. The cause in the detector is not established, and the case is a known issue without a test of its own. `integrations` now starts after `tests`, as it did before the jobs were parallel.
 
+## The run with the tests of 0.5.0
+
+With 2,258 tests, eight rigs and 42 guest tests, a passing run took 1,014 s: the build 237 s, `tests` 553 s, and then `integrations` 224 s. In three runs the last of `tests` to end was the rollout of 300 model nodes, after 419 to 627 s.
+That test has one thread, and ran at nice 19 beside hundreds of threads of other simulations. A profile shows no hot spot in it or in the simulator: the largest part, 27%, was the rollout's view, which the test built twice a step.
+
+That test now has normal priority. The tests without a real clock are a job of their own, so that `integrations` waits only for the others. Only the two clusters of 30 nodes wait for both. Clippy reserves no cores, which had delayed the guests by 96 to 160 s.
+
+| Job, in seconds | Before, three runs | After, one run with 20 simulations at a time |
+|---|---|---|
+| Build | 215 to 237 | 255 |
+| Tests with a real clock | With the simulations | 312 |
+| Simulations | 421 to 630 | 540 |
+| Guests | 361 to 506 | 627 |
+| Slowest rig | 437 to 629 | 676 |
+| End of all those jobs | 677 to 864 | 931 |
+
+**The goal of 900 s is missed, and the new order gained nothing in that run.** The wrong guess was that one test decided the duration. The jobs compete for the same cores, so the guests that started earlier, and the additional simulations, slowed
+everything else. The load average reached 376, and the machine may have had other work. Three tests failed, so the jobs that follow them did not run.
+The simulations are back at 12 at a time, and run under `SCHED_IDLE`. A shorter run needs less CPU time. KVM for the guests of the rigs and tests would save the most; it is [rejected](guest-emulation.md). A higher `opt-level` for the simulator is still not tried.
+
 ## Flakiness
 
 No threshold, workload, seed or assertion of a fault test changed, and nothing is retried.
@@ -56,6 +76,8 @@ No threshold, workload, seed or assertion of a fault test changed, and nothing i
 - **Expected failures.** One guest test needed its bug to appear within a sleep of 5 s. It now polls for 60 s.
 - **A real bug.** The only one of 250 `cli` tests that failed under load showed [a comparison that never ends](bugs/failover-during-comparison.md).
 - **Another bug.** `node_restarts_while_the_secret_is_rotated` lost fio to SIGPIPE once, in an overloaded guest, when `cluster stop` stopped its target's node. The node had probably handed over its target, and so skipped the [wait for its hosts](bugs/sigpipe-at-stop.md), while the guest still used that path. That cause is inferred. A node now also waits if a path was recently usable, and the test is unchanged.
+- **The same test, again.** It lost fio to SIGPIPE once more, when a node closed its connections about 25 ms after its last switchover, before the guest had read that. The harness reported a missing counter file, which looked like a race of its own. It now prints the loop's log first.
+- **A volume that is healthy too early.** `replica_in_a_deleted_container_is_rebuilt_in_place_after_every_node_restarts` failed in 7 of 100 runs with ten at a time on three cores, and in none of 60 with four. The volume was reported as healthy and ready before its damaged replica was dropped, and `verify` then skipped that replica.
 - **Open.** In one overloaded guest, containerd exceeded its own 10 s limit for handling a container's exit several times, and its backoff delayed the deletion of a pod by six minutes. The cause inside the guest is unknown.
 
 **Wrong guess.** CI seemed to run 28 guest tests. Ten more have no kernel in their names, and ran among the other ignored tests. A comparison of the old and new test lists showed that.
