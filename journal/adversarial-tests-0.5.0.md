@@ -55,6 +55,15 @@ The count of early writes is a lower bound, because a restart resets a node's co
 
 Both runs had kills and freezes of nodes, kills of the leader, and power losses of some and of all machines. The second also had slow and hung disks, isolations, and writes that were held across epochs.
 
+## The audit with all features
+
+Both runs had `--demotion --snapshots`, and drew from every fault that their disks allow. Neither had a violation.
+
+| Build | Cluster | Faults | Requests | Early writes | Snapshots (blocks checked) | Also |
+|---|---|---|---|---|---|---|
+| 64d69e57 | etcd, two disks a node | 17 | 2.9 million | 32,798 | 46 (75,776) | Four procedures, and the 40 scenarios of the interfaces |
+| 34d36724 | Embedded store, ext4 with io_uring, upgraded from 0.4.0 | 17 | 6.0 million | 4,046 | 20 (76,256) | Five disks that lost power, and clones and reverts under four faults |
+
 ## The reproductions of earlier bugs
 
 139 scripts ran against a build with demotion on by default, from before the landing of backups, and 130 passed. One shows the known clones on different nodes. The other eight did not reach their scenario:
