@@ -66,8 +66,8 @@ That test now has normal priority. The tests without a real clock are a job of t
 everything else. The load average reached 376, and the machine may have had other work. Three tests failed, so the jobs that follow them did not run.
 The simulations are back at 12 at a time, and run under `SCHED_IDLE`. A shorter run needs less CPU time. KVM for the guests of the rigs and tests would save the most; it is [rejected](guest-emulation.md). A higher `opt-level` for the simulator is still not tried.
 
-On two shared cores, with the test executables of cb455f0f run one after another as `cargo test` does, 1,882 tests passed and none failed. The `cli` tests took 1,005 s and the reconciler's scenarios 1,000 s.
-The simulator's tests ran at nice 19 beside other work, and did not finish: about two thirds had passed after an hour, and none had failed. The tests of `storage` and `types` came after them, and did not run.
+On two shared cores, with the test executables of cb455f0f run one after another as `cargo test` does, 1,895 tests passed and none failed. The `cli` tests took 1,005 s and the reconciler's scenarios 1,000 s.
+The simulator's tests ran at nice 19 beside other work, and were stopped after about an hour: 310 of 347 had passed, and none had failed.
 
 ## Flakiness
 
