@@ -201,9 +201,3 @@ A frozen target's node still costs its volumes over a second, against a goal of 
 200 to 300 ms in most loaded runs, and each such failover would drop 450 replicas. The timeouts were therefore left alone.
 
 What is cheap is to move the targets off a node that stalls repeatedly (`moves/repeated_stalls.rs`): a switchover copies nothing, and demotion then masks that node.
-
-## The leader at its budget
-
-`measure_core demotion` lets every node send its whole budget for one second, with a readmission for each grant. On a Xeon core, the reconciler's thread needed 0.36 s for the 60,000 grants of 300 nodes, and 0.91 s for the 200,000 of
-1,000 nodes (one run, without decoding and sockets). So 1,000 nodes at their limit would leave it almost no time. Each readmission reconciles its volume, which is the first thing to avoid. The model committed 40 transactions in that
-second at both sizes. Their cause was not established; a scenario test shows that a grant and a readmission change no record.

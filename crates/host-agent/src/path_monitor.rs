@@ -6,7 +6,8 @@
 //! 1. the node has left a Keep Alive unanswered for its `SilenceThreshold` or `MAX_ABORT_DELAY`, and
 //! 2. a namespace that is optimized there is also optimized on a node that is not silent,
 //!
-//! and both hold in two consecutive checks. A switchover meets neither for that long: the old target
+//! and both hold in two consecutive checks. A quarter of the threshold suffices if the second holds for every such namespace,
+//! because the abort then delays no other volume. A switchover meets neither for that long: the old target
 //! answers, and announces its own state. A slow node that keeps its targets never meets the second.
 //! A wrong abort would cost a reconnection and no data, because targets fence retried writes.
 //!
@@ -30,7 +31,10 @@ use crate::{Kernel, Sysfs};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval between checks of the ANA states, which are read only while a node is silent.
-const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A node is late after this fraction of its `SilenceThreshold`. On a quiet link that, and `KEEP_ALIVE_INTERVAL`, end
+/// before the controller replaces a stalled target.
+const LATENESS_DIVISOR: u32 = 4;
 /// A noisy link delays a report, but not the abort, for which the controller has already decided.
 const MAX_ABORT_DELAY: Duration = Duration::from_millis(750);
 
@@ -45,6 +49,10 @@ struct KeepAlive {
 impl KeepAlive {
     fn get_abort_time(&self) -> Instant {
         self.silent_at.min(self.sent_at + MAX_ABORT_DELAY)
+    }
+
+    fn get_late_time(&self) -> Instant {
+        self.sent_at + (self.silent_at - self.sent_at) / LATENESS_DIVISOR
     }
 
     fn has_missed_deadline(&self, deadline: Instant) -> bool {
@@ -104,7 +112,7 @@ impl<K: Kernel> PathMonitor<K> {
             }
             let check_times = (self.keep_alives.values())
                 .filter(|keep_alive| !keep_alive.is_abort_attempted)
-                .map(|keep_alive| keep_alive.get_abort_time().max(now + CHECK_INTERVAL));
+                .map(|keep_alive| keep_alive.get_late_time().max(now + CHECK_INTERVAL));
             sleep_until(check_times.fold(next_send_at, Instant::min)).await;
         }
     }
@@ -149,6 +157,12 @@ impl<K: Kernel> PathMonitor<K> {
         self.keep_alives
             .get(&controller.name)
             .is_some_and(|keep_alive| keep_alive.has_missed_deadline(keep_alive.get_abort_time()))
+    }
+
+    fn is_late(&self, controller: &NvmeController) -> bool {
+        self.keep_alives
+            .get(&controller.name)
+            .is_some_and(|keep_alive| keep_alive.has_missed_deadline(keep_alive.get_late_time()))
     }
 
     fn is_silent(&self, controller: &NvmeController) -> bool {
@@ -198,29 +212,35 @@ impl<K: Kernel> PathMonitor<K> {
         }
     }
 
-    /// Returns a device of `silent` that another of `controllers` serves too, and that controller.
+    /// Returns a device of `silent` that another of `controllers` serves too, and that controller. Until `silent` is
+    /// overdue, each of its devices needs such a controller.
     fn find_successor<'a>(
         &self,
         silent: &NvmeController,
         controllers: &'a [NvmeController],
     ) -> Option<(String, &'a NvmeController)> {
-        let silent = self.sysfs.refresh_controller(silent)?;
-        let devices: BTreeSet<&str> = silent.iter_served_paths().map(|path| path.device.as_str()).collect();
-        controllers.iter().filter(|other| other.name != silent.name && !self.is_overdue(other)).find_map(
-            |other| {
-                let mut shared_paths =
-                    other.paths.iter().filter(|path| devices.contains(path.device.as_str()));
-                let path = shared_paths.find(|path| self.sysfs.is_path_served(&other.name, path))?;
-                Some((path.device.clone(), other))
-            },
-        )
+        let silent = &self.sysfs.refresh_controller(silent)?;
+        let mut successors = silent.iter_served_paths().map(|silent_path| {
+            let mut others =
+                controllers.iter().filter(|other| other.name != silent.name && !self.is_late(other));
+            let successor = others.find(|other| {
+                (other.paths.iter()).any(|path| {
+                    path.device == silent_path.device && self.sysfs.is_path_served(&other.name, path)
+                })
+            })?;
+            Some((silent_path.device.clone(), successor))
+        });
+        match self.is_overdue(silent) {
+            true => successors.find_map(|successor| successor),
+            false => successors.collect::<Option<Vec<_>>>()?.pop(),
+        }
     }
 
     fn abort_superseded_controllers(&mut self, controllers: &[NvmeController]) {
         let previous_names = std::mem::take(&mut self.superseded_names);
         for controller in controllers {
             let NvmeController { name, address, .. } = controller;
-            if !self.is_overdue(controller) || self.keep_alives[name].is_abort_attempted {
+            if !self.is_late(controller) || self.keep_alives[name].is_abort_attempted {
                 continue;
             }
             let Some((device, successor)) = self.find_successor(controller, controllers) else { continue };

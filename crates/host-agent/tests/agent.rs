@@ -555,6 +555,19 @@ async fn silent_node_is_aborted_only_once_another_node_serves_its_volume() {
 }
 
 #[tokio::test]
+async fn silent_node_is_aborted_although_it_still_serves_another_volume() {
+    let (_cluster, ports, kernel) = start_cluster().await;
+    kernel.add_controller(ports[0], SUBSYSTEM_NQN, "live", &[(1, "optimized"), (2, "optimized")]);
+    kernel.add_controller(ports[1], SUBSYSTEM_NQN, "live", &[(1, "optimized"), (2, "inaccessible")]);
+    kernel.update_network(|network| network.silent_ports.insert(ports[0]));
+    let started_at = std::time::Instant::now();
+    let _agent = kernel.start_agent(ports[1], &[]);
+    wait_until(|| !kernel.get_aborted_ports().is_empty()).await;
+    assert!(started_at.elapsed() >= Duration::from_millis(400), "the abort preceded the silence threshold");
+    assert_eq!(kernel.get_aborted_ports(), [ports[0]]);
+}
+
+#[tokio::test]
 async fn node_that_answers_is_not_aborted_while_two_paths_are_optimized() {
     let (_cluster, [old_port, new_port], kernel) = start_serving_cluster().await;
     kernel.set_ana_state(new_port, 1, "optimized");

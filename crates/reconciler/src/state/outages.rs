@@ -81,8 +81,9 @@ impl ClusterState {
 
     fn build_outage(&self, volume: &Volume) -> OpenOutage {
         let record = volume.get_record();
-        let start = match self.nodes[&record.target_node].observed.last_heartbeat_at {
-            _ if self.is_target_in_contact(volume) => OutageStart::Observed(self.now),
+        let observed = &self.nodes[&record.target_node].observed;
+        let start = match observed.last_heartbeat_at {
+            _ if self.is_target_in_contact(volume) && !observed.is_stalled => OutageStart::Observed(self.now),
             Some(time) => OutageStart::LastHeartbeat(time),
             None => OutageStart::Inherited(self.now),
         };

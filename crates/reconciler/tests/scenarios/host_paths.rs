@@ -65,7 +65,7 @@ fn growth_is_announced_at_once_when_every_member_has_it() {
 #[test]
 fn growth_is_withheld_while_the_target_lacks_it_also_by_the_next_leader() {
     let mut model = Model::new(3, 3);
-    model.create_volume(&[0, 1, 2]);
+    model.create_volume_without_demotion(&[0, 1, 2]);
     model.grow_volume();
     model.wait_until("the growth is decided", |model| model.get_volume().size_bytes == GROWN_SIZE_BYTES);
     model.change_node(0, |node| node.is_cut_off = true);

@@ -55,7 +55,7 @@ fn pause_after_a_frozen_target_includes_the_detection() {
     let start_time = model.now;
     model.change_node(0, |node| node.frozen_since = Some(start_time));
     let pause = model.expect_failover_pause(start_time, Duration::ZERO);
-    assert!(pause >= model.config.heartbeat_timeout, "{pause:?}");
+    assert!(pause >= Duration::from_millis(400), "{pause:?}");
     assert_eq!(model.take_wait_durations(), [pause]);
 }
 

@@ -17,12 +17,12 @@ fn create_cluster() -> Model {
     model
 }
 
-/// Freezes `nodes` for 400 ms, `count` times.
+/// Freezes `nodes` `count` times, for less than the time after which a single stall costs a node its targets.
 fn stall_nodes(model: &mut Model, nodes: &[usize], count: usize) {
     for _ in 0..count {
         let now = model.now;
         nodes.iter().for_each(|&index| model.nodes[index].frozen_since = Some(now));
-        model.run_for(Duration::from_millis(400));
+        model.run_for(Duration::from_millis(290));
         nodes.iter().for_each(|&index| model.nodes[index].frozen_since = None);
         model.run_for(2 * SECOND);
     }

@@ -7,7 +7,7 @@ use voldrain_api::{NodeState, Role};
 use voldrain_history::Operation;
 use voldrain_replication::Safeguard;
 use voldrain_sim::Machine::{Controller, Host, Node};
-use voldrain_sim::{Settings, World, run_stalls};
+use voldrain_sim::{Failure, Settings, World, run_stalls};
 
 use crate::script::*;
 
@@ -125,6 +125,35 @@ fn backlog_that_a_stall_leaves_on_a_busy_disk_is_masked() {
         world.wait_for_idle_hosts().unwrap();
         world.check_no_error_within(Duration::from_millis(20)).unwrap();
     });
+}
+
+/// Freezes `nodes` under load for `duration`, and returns the counts of failovers and of dropped replicas.
+fn freeze_nodes(world: &mut World, nodes: &[usize], duration: Duration) -> Result<(u64, u64), Failure> {
+    world.set_loading(true);
+    world.run_for(seconds(3))?;
+    nodes.iter().for_each(|node| world.set_paused(Node(*node), true));
+    world.run_for(duration)?;
+    nodes.iter().for_each(|node| world.set_paused(Node(*node), false));
+    world.run_for(seconds(2))?;
+    Ok((world.get_coverage().failover_count, world.get_coverage().dropped_replica_count))
+}
+
+#[test]
+fn stalled_target_is_replaced_and_keeps_its_replica() {
+    check_demotion_script(|world| {
+        assert_eq!(freeze_nodes(world, &[0], seconds(1))?, (1, 0));
+        world.check_no_error_within(Duration::from_millis(550))
+    });
+}
+
+#[test]
+fn target_stays_through_a_short_stall_and_one_that_another_node_shares() {
+    for (nodes, duration) in [(&[0][..], Duration::from_millis(290)), (&[0, 5], 2 * STALL)] {
+        check_demotion_script(|world| {
+            assert_eq!(freeze_nodes(world, nodes, duration)?, (0, 0));
+            Ok(())
+        });
+    }
 }
 
 #[test]
@@ -540,7 +569,7 @@ fn measure_volumes_beside_slow_link(
     settings: Settings,
     depth: usize,
     block_count: u32,
-) -> Result<(Duration, u64), voldrain_sim::Failure> {
+) -> Result<(Duration, u64), Failure> {
     let mut world = World::new(settings);
     world
         .create_volumes(&Vec::from_iter((0..6).map(|index| create_shape(&[index % 2, 1 - index % 2, 2]))))?;

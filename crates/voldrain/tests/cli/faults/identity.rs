@@ -332,6 +332,7 @@ async fn empty_ephemeral_disk_is_accepted_after_a_power_loss_of_all_members() {
 async fn node_whose_disk_was_declared_lost_stops_serving_when_it_returns() {
     let mut fixture = Fixture::new("--nodes 4").await;
     fixture.control("freeze", "node-0").await;
+    fixture.wait_until_online("node-0", false).await;
     fixture.wait_for_role("node-0", "stale").await;
     for _ in 0..2 {
         assert_eq!(fixture.workspace.get_json("replace node node-0").await["outcome"], "declared-lost");
@@ -350,6 +351,7 @@ async fn node_whose_disk_was_declared_lost_stops_serving_when_it_returns() {
 async fn sigterm_between_two_runs_of_one_process_stops_it() {
     let fixture = Fixture::new("--nodes 4").await;
     fixture.control("freeze", "node-0").await;
+    fixture.wait_until_online("node-0", false).await;
     fixture.wait_for_role("node-0", "stale").await;
     fixture.workspace.run_ok("replace node node-0").await;
     // The second run blocks on this pipe before it listens for signals.

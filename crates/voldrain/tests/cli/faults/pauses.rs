@@ -21,12 +21,12 @@ async fn read_failover_pause(workspace: &Workspace) -> Duration {
 }
 
 #[tokio::test]
-async fn pause_after_a_frozen_target_includes_the_heartbeat_timeout() {
+async fn pause_after_a_frozen_target_includes_its_detection() {
     let mut fixture = Fixture::new("--nodes 4").await;
     fixture.workspace.open_cluster().freeze(&["node-0"]).unwrap();
     fixture.host.write(0..1).await;
     let pause = read_failover_pause(&fixture.workspace).await;
-    assert!(pause >= Duration::from_secs(1), "{pause:?}");
+    assert!(pause >= Duration::from_millis(400), "{pause:?}");
 }
 
 #[tokio::test]
