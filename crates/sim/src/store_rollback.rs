@@ -265,8 +265,12 @@ impl World {
             let Some(reconciler) = world.get_reconciler() else {
                 return Some("there is no leader".to_owned());
             };
-            let mut names = world.nodes.keys().map(|index| get_node_name(*index));
-            let offline_name = names.find(|name| !reconciler.get_node(name).is_ok_and(|node| node.online));
+            // A node that has just lost power is still online for the leader, and its new run may be refused.
+            let offline_name = world.nodes.iter().find_map(|(index, node)| {
+                let name = get_node_name(*index);
+                let is_online = reconciler.get_node(&name).is_ok_and(|node| node.online);
+                (!is_online || node.shards[0].core.nvme.is_none()).then_some(name)
+            });
             if reconciler
                 .get_summary()
                 .warnings
