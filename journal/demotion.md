@@ -195,9 +195,67 @@ The last seven were first judged inexpressible, which was wrong. Most have sever
 
 Four switches are in the leader, so the simulator compiles the reconciler a second time.
 
+## Fresh seeds
+
+Four of five random seeds now allow demotion. That alone exposed [a lost write](bugs/old-disk-vouches-for-unreadable-log.md) in the existing seeds, and a race in the simulated operator. Neither was caused by demotion.
+
+The goal of 20,000 fresh seeds of `voldrain-sim --stalls` is missed. A seed has 24 stalls and 9,800 requests, and costs about 1.5 s of a core in a release build, with a flat profile. So the goal needs over 8 core-hours.
+
+| Code | Seeds | Failures |
+|---|---|---|
+| cb455f0f | 6,500 from 1,000,000 | 0 |
+| 14d73d9b with the changes of 69ccca2d to 50960b0c, and a first version of the stalled target's failover | 6,000 from 2,000,000 | 0 |
+
+Neither has the later changes to switchovers beside a lagging member, load shedding or congestion control. Those have run only the seeds of the tests.
+
+## Stalls of a disk with 64 KiB
+
+The first guess was the backlog. When a disk resumes, its first progress ended the growth of every lag, so writes waited behind all that had queued up. The simulator shows that, with 24 ms for the longest write
+on a disk with 24 times the load's bandwidth, and 10 ms once a long stall counts for another half of its duration. A write also no longer waits 5 ms for a disk whose stall other volumes have shown.
+
+Real processes then ran on an idle 32-core AMD EPYC machine, two cases at a time with 64 KiB and four with 4 KiB, with the load of [the first measurement](#gain-by-itself) and five stalls, three times each. Each cell has the
+share of the requests in a stall that took over 10 ms, and the longest request of the whole run in ms. Volumes whose target has no other full replica are left out.
+
+| Stall, and volumes | Before | After | After, in mid wave |
+|---|---|---|---|
+| A process; only a replica there | | 0.1, 0, 0%; 19, 9, 8 | 0, 0, 0%; 16, 8, 8 |
+| The same with 64 KiB | | 0, 0, 0%; 12, 9, 10 | 0, 0, 0.1%; 11, 11, 24 |
+| A disk; only a replica there | | 0.3, 0, 0%; 14, 8, 8 | 0.1, 0, 0%; 14, 10, 10 |
+| The same with 64 KiB | 0.6, 0.4, 0.3%; 15, 13, **43** | 0.1, 0, 0%; **33**, 10, 9 | 0.4, 0.4, 0.3%; **45, 48, 40** (before: 1.4, 0.8, 0.8%; 33, 52, 53) |
+| A disk; the target there | | 1.2, 0, 0%; 17, 8, 8 | 0.4, 0, 0.1%; 13, 8, 11 |
+| The same with 64 KiB | 3.7, 2.1, 1.3%; 42, 51, 45 | 1.3, 1.4, 0.5%; 44, 41, 37 | 0.7, 0.4, 2.1%; 41, 18, 51 |
+
+Every share meets its goal, and the limit of 30 ms is missed with 64 KiB. So the guess explained little. Where that was recorded, the longest writes began in the middle of a stall, and none took much over the shard's tick of 50 ms.
+With 64 KiB the stalled disk's window fills. A write that it refused found its demotion due in the past, which set no timer, and waited for the next tick. The target now requests the demotion in the same step.
+**That correction has not been measured on real processes.**
+
+## The cost in a healthy cluster
+
+Eight nodes on the same machine served 240 volumes on tmpfs at 22,000 IOPS, while the setting changed in the order on, off, off, on, twice. In three runs the nodes' CPU for each request was 3.9, 3.1 and 2.6% higher with demotion,
+at about 116 µs. The first interval of each run was on, and the most expensive. The second half of each run alone gives 2.8, 1.7 and 0.1%. So the cost is near the goal of 3%, and not clearly below it.
+
 ## A stalled target
 
-A frozen target's node still costs its volumes over a second, against a goal of 450 ms. To meet it, a node would have to fail over after about 300 ms of silence. The probes of the noisy machines stalled for
-200 to 300 ms in most loaded runs, and each such failover would drop 450 replicas. The timeouts were therefore left alone.
+A frozen target's node cost its volumes 1.6 s, against a goal of 450 ms. The timeouts were first left alone: the noisy machines stalled for 200 to 300 ms in most loaded runs, and each failover would drop 450 replicas.
+With demotion a failover need not drop any, because the next target can demote the stalled replica. So a node whose heartbeat is 300 ms overdue now [loses its targets](../docs/demotion.md#a-stalled-target).
 
-What is cheap is to move the targets off a node that stalls repeatedly (`moves/repeated_stalls.rs`): a switchover copies nothing, and demotion then masks that node.
+| Option | Verdict |
+|---|---|
+| The host's report, which already starts a switchover | Rejected. Its preparation needs an answer from the stalled node, and the report comes after 400 to 650 ms |
+| An earlier report, which counts only beside a late heartbeat | Rejected by reasoning: it needs a new message and more Keep Alives, and the leader has the same evidence already |
+| **The heartbeat alone, for one silent node in a quiet fleet** | Built. A stall of under 300 ms moves nothing, and the time grows with the delays that the node and the fleet have shown |
+
+The agent aborts the connections after a quarter of its threshold if other nodes serve all that node's volumes, so that it does not wait longer than the leader.
+
+The goal is missed in the measurement. These are the pauses of fio in an emulated guest, three for each case, with a test build on six cores that also ran other tests. The guest reached only 60 to 100 IOPS.
+
+| ms | Linux 6.1 | Linux 6.12 |
+|---|---|---|
+| A frozen target, median and worst | 567; 1,589 | 923; 1,081 |
+| The same with an idle volume, including a command's way into the guest | 702 to 956 | 852 to 961 |
+| A killed target, median and worst | 182; 215 | 145; 211 |
+
+What stands in the way is the sum of the detection, which takes 300 to 400 ms, and of the rest of a failover, which took 145 to 215 ms in this guest. Nine of the twelve aborts came when a Keep Alive was 238 to 456 ms old. The other three came after 0.9 to 1.4 s,
+probably because the load had extended the timeout. A shorter detection would move targets in the ordinary stalls of noisy machines. The rule has not run on such machines.
+
+A node that stalls repeatedly for less than that loses its targets by switchovers, which copy nothing.
