@@ -208,6 +208,17 @@ The goal of 20,000 fresh seeds of `voldrain-sim --stalls` is missed. A seed has 
 
 Neither has the later changes to switchovers beside a lagging member, load shedding or congestion control. Those have run only the seeds of the tests.
 
+## The earlier bugs
+
+With 50960b0c and the failover of stalled targets, 131 of the 139 reproductions outside Kubernetes pass. Demotion causes none of the other results.
+
+| Reproductions | Result |
+|---|---|
+| Clones on different nodes | Shows its bug, which is among the assumptions |
+| Four that mix in daemons of 0.2.0 | Not run: they need that release, whose daemons are now refused |
+| Staging that starves the node plugin | Not run: the plugin was not built |
+| Growth beside a stale node, and attachment beside a hung disk | Do not reach their scenario, because `grow` waits for the absent node's confirmation |
+
 ## Stalls of a disk with 64 KiB
 
 The first guess was the backlog. When a disk resumes, its first progress ended the growth of every lag, so writes waited behind all that had queued up. The simulator shows that, with 24 ms for the longest write
@@ -226,8 +237,8 @@ share of the requests in a stall that took over 10 ms, and the longest request o
 | The same with 64 KiB | 3.7, 2.1, 1.3%; 42, 51, 45 | 1.3, 1.4, 0.5%; 44, 41, 37 | 0.7, 0.4, 2.1%; 41, 18, 51 |
 
 Every share meets its goal, and the limit of 30 ms is missed with 64 KiB. So the guess explained little. Where that was recorded, the longest writes began in the middle of a stall, and none took much over the shard's tick of 50 ms.
-With 64 KiB the stalled disk's window fills. A write that it refused found its demotion due in the past, which set no timer, and waited for the next tick. The target now requests the demotion in the same step.
-**That correction has not been measured on real processes.**
+With 64 KiB the stalled disk's window fills. The probable cause, from reading the code: a write that it refuses finds its demotion due in the past, which sets no timer, and waits for the next tick.
+Calling `update_demotion` again in that step failed `demotion_does_not_lengthen_the_pause_beside_a_saturated_link`, so it was left out. Its effect on real processes was not measured.
 
 ## The cost in a healthy cluster
 
@@ -253,6 +264,7 @@ The goal is missed in the measurement. These are the pauses of fio in an emulate
 |---|---|---|
 | A frozen target, median and worst | 567; 1,589 | 923; 1,081 |
 | The same with an idle volume, including a command's way into the guest | 702 to 956 | 852 to 961 |
+| A frozen target in a second run, at 114 IOPS | | 610; 960 |
 | A killed target, median and worst | 182; 215 | 145; 211 |
 
 What stands in the way is the sum of the detection, which takes 300 to 400 ms, and of the rest of a failover, which took 145 to 215 ms in this guest. Nine of the twelve aborts came when a Keep Alive was 238 to 456 ms old. The other three came after 0.9 to 1.4 s,
