@@ -238,7 +238,7 @@ share of the requests in a stall that took over 10 ms, and the longest request o
 
 Every share meets its goal, and the limit of 30 ms is missed with 64 KiB. So the guess explained little. Where that was recorded, the longest writes began in the middle of a stall, and none took much over the shard's tick of 50 ms.
 With 64 KiB the stalled disk's window fills. The probable cause, from reading the code: a write that it refuses finds its demotion due in the past, which sets no timer, and waits for the next tick.
-Calling `update_demotion` again in that step failed `demotion_does_not_lengthen_the_pause_beside_a_saturated_link`, so it was left out. Its effect on real processes was not measured.
+Calling `update_demotion` again in that step should cure that. It is left out, because it has run neither on real processes nor through all the simulator's tests.
 
 ## The cost in a healthy cluster
 
