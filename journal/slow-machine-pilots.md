@@ -89,3 +89,7 @@ Seconds until half, 90% and all of a wave's nodes had finished, after the limit,
 - **The rollout** restarted the leader's machine, and one node was killed in its second wave. Its waves took 11, 4.8, 5.0, 5.3 and over 7.9 s: the run reached its time limit during the last catch-up. It needed no intervention, but the
   health gate held two waves beside noisy machines. About 15 s after the change of leader, one running node counted as offline for 55 ms, which caused the 187 failovers.
 - **The leader** used 0.24 cores for its streams and 0.22 for its event loop.
+
+## The early failover of a stalled target
+
+**Question.** A target now fails over after 400 ms of silence, and load shedding moves fewer targets in overload. Does the first cause failovers on noisy machines, and does the second shorten the wave?
