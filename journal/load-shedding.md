@@ -88,7 +88,7 @@ Failure detection had 3,200 lines and 124 constants in 19 files, without unit te
 
 - **That moving the targets always helps.** A follower receives as many bytes as a target, so an inbound limit needs the second step. A step that waited 1 s to take effect and 1 s for new evidence was too slow, so severe saturation counts throughout.
 - **That a ratio tells an overloaded fleet.** With 17 of 20 nodes at 24 Mbit/s, the two busiest still stood out fourfold. The upper quartile now has an absolute limit. On 60 machines it stayed below a seventh of that limit, even at five times the load.
-- **That nodes without waits have room.** In a fleet of three, every volume waits for the slowest node, and two nodes shed load under a uniform overload. Below six nodes the round trips must stand out too.
+- **That nodes without waits have room.** In a fleet of three, every volume waits for the slowest node, and two nodes shed load under a uniform overload. Below six nodes the round trips must stand out too. Three nodes also do the same work, so chance decided whether one counted as overloaded, and it shed replicas after 2 to 5 s in the simulator. It now keeps them, and paces its volumes.
 - **That failed links exclude a node.** They keep the replicas that targets still reach, so such a node must shed load too.
 - **A switchover needs the slow node's reports.** Behind a queue of 1 s they call the other members failed, and the targets leave only by the failover for failed links.
 - **A drain whose only destination is a shed replica moves the target there.** With three nodes of ten retiring beside one at 3 Mbit/s, that paused a volume for 8.8 s. The alternative is a whole copy.

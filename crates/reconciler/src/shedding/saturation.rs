@@ -35,7 +35,7 @@ pub(super) struct NodeWaits {
     pub reference_wait: Duration,
     /// The least `wait` of a saturated node in a quiet fleet.
     pub min_wait: Duration,
-    /// It does far more than the median node, and no node is known to carry much more.
+    /// It does far more than the median node, and no node is known to carry much more, or that cannot be ruled out.
     pub is_overloaded: bool,
     /// The other nodes are known to have room.
     pub has_fleet_room: bool,
@@ -157,7 +157,8 @@ impl WaitRound {
             (median_work * crate::degradation::OVERLOAD_FACTOR).max(busiest_work * MIN_BUSIEST_WORK_SHARE);
         let is_short_of_cpu = cluster.network.is_fleet_short_of_cpu(cluster.now);
         for waits in &mut nodes {
-            waits.is_overloaded = get_work(waits) > max_work;
+            // Three nodes store the same writes, so their work shows nothing about their capacity.
+            waits.is_overloaded = ids.len() == MIN_NODE_COUNT || get_work(waits) > max_work;
             waits.has_fleet_room = waits.reference_wait < waits.min_wait
                 && (ids.len() >= MIN_INDEPENDENT_NODE_COUNT
                     || (!is_short_of_cpu && self.has_late_round_trips(waits.node)));

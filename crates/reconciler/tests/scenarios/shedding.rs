@@ -135,7 +135,8 @@ fn slowest_of_three_nodes_sheds_load_only_if_its_round_trips_stand_out_and_cpus_
             (node.disk_latency, node.busy_cpu_percent) = (Some(Duration::ZERO), busy_cpu_percent);
         }
         model.nodes[0].total_wait = 10 * SECOND;
-        model.run_for(3 * SECOND);
+        model.run_for(5 * SECOND);
+        assert_eq!(count_shed_replicas(&model, 0), 0);
         assert_eq!(
             model.get_node(0).shedding.is_some(),
             is_expected,
