@@ -14,6 +14,7 @@ mod queue_delay;
 mod registration;
 mod socket_waits;
 mod standby;
+mod stop_delay;
 mod store_driver;
 mod threads;
 mod time_slice;

@@ -165,6 +165,10 @@ impl NvmeServer {
             .is_some_and(|current| current.identified_namespaces.contains_key(&nsid))
     }
 
+    pub fn has_usable_path(&self) -> bool {
+        self.volumes.values().any(|volume| volume.get_ana_state() != AnaState::Inaccessible)
+    }
+
     /// Whether hosts may be sending I/O commands to this node. A host uses a path until it reads that it is inaccessible.
     pub fn may_receive_io(&self) -> bool {
         self.volumes.values().any(|volume| {

@@ -27,8 +27,9 @@ fn change_before_the_log_is_read_needs_no_second_notice_and_one_after_it_does() 
 #[test]
 fn host_may_send_io_until_it_has_read_that_its_path_is_inaccessible() {
     let (mut fixture, Queues { admin, .. }) = Fixture::new_serving();
+    assert!(fixture.target.has_usable_path());
     fixture.set_path_state(PathState::Inaccessible);
-    assert!(fixture.target.may_receive_io());
+    assert!(fixture.target.may_receive_io() && !fixture.target.has_usable_path());
     assert_eq!(fixture.fetch_ana_state(admin), AnaState::Inaccessible);
     assert!(!fixture.target.may_receive_io());
 }
