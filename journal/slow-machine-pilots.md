@@ -93,3 +93,15 @@ Seconds until half, 90% and all of a wave's nodes had finished, after the limit,
 ## The early failover of a stalled target
 
 **Question.** A target now fails over after 400 ms of silence, and load shedding moves fewer targets in overload. Does the first cause failovers on noisy machines, and does the second shorten the wave?
+
+**Answer.** It caused no failover. The overloaded wave drained and retired four times as fast, **but its catch-up did not finish.** The build is a1c159f2, on another set of 150 machines with 9 to 11% steal. No run had an I/O error
+or a wrong read. These runs took 81 core-hours more.
+
+| Run | Worst pause, s | Failovers | Switchovers | Write p50; p99, ms | Drain | Retire | Catch up | Sum for the last |
+|---|---|---|---|---|---|---|---|---|
+| Plain | 0.71 | 0 | 807 | 17; 134 | 0.04: 1.4, 1.4, 1.4 | 0.06: 1.7, 1.7, 1.7 | 2.9: 3.7, 5.4, 5.4 | 8.5 |
+| Plain, seed 3 | 0.61 | 0 | 665 | 16; 113 | 0.04: 1.8, 2.1, 2.1 | 0.05: 2.3, 2.3, 2.3 | 2.2: 4.3, 4.3, 4.3 | 8.7 |
+| 1 million offered, 830,000 completed | 2.9 | 0 | 4,448 | 129; 5,636 | 0.14: 2.7, 3.0, 3.0 | 0.15: 2.8, 3.3, 3.3 | 3.4: 6.4, **over 50** | **Over 57** |
+
+In overload, two of the wave's five nodes were not in sync after 50 s. The volumes that the wait named were out of sync on three nodes outside the wave. The probable cause is that those nodes had shed these replicas, and
+that the wave's nodes held the deltas that replace them. That was not confirmed.
