@@ -77,8 +77,6 @@ These runs of 1.5 s vary widely, and 0.4.0 was not measured with the host on ano
 | 1 MiB reads, MiB/s | 1,077 to 1,153 | 1,220 to 1,294 | 1.17 |
 | 1 MiB writes | 532 to 583 | 569 to 643 | 1.10 |
 
-The comparison with SPDK was not run.
-
 **Copies of a large write.** The client library sends 64 KiB in a PDU, so the target assembles a large write, and the store then copied it again to align it. The first buffer is now aligned. On the target's thread, `memmove` fell from 1.95 to 1.15 times the kernel's copy out of the socket. The rate did not change measurably: 239 to 275 MiB/s against 247 to 269 on four busy Xeon cores. A host that sends one PDU had neither copy.
 
 **Threads for large transfers on tmpfs** were tried and not kept. They raised those busy cores' rate to 388 to 452, probably because more threads get more of a contended core. On an idle machine with 32 AMD EPYC cores, three alternating runs of 3 s gave these rates for plain release builds. The 4 KiB reads do not use the threads, so their difference is the noise.
@@ -112,6 +110,37 @@ voldrain bench patch-cycle --nodes 30 --iops 400000 --layout uneven --dir /dev/s
 
 The processors are the limit, and all nodes are late together. A request takes about 73 µs in the nodes and 28 µs in the load generators, where 32 cores allow 80 for both. Fewer packets gain nothing here, because long rounds already batch the messages.
 A profile of smaller clusters is flat: the nodes' own code is about 55% of their time, and apart from copies none of its functions exceeds 2%. The 32-core run was not profiled, so its large share in the kernel is unexplained.
+
+## The release's figures
+
+The tables above predate [the limit of 55% on a thread's busy time](shard-threads.md#fewer-threads-than-shards). The binary of `packaging/build-image` then took turns with 0.4.0 three times, on 32 AMD EPYC cores, with runs of 2.5 to 4 s. That build took 13.5 minutes, and its image held the optimized binary.
+
+| | 0.4.0 | Packaged | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| CPU a request on tmpfs, µs | 213 to 224 | 183 to 196 | 0.87 | 0.5 |
+| The same with a limit of 85% | | 147 to 154 | 0.67 | |
+| On the disk with TLS | 311 to 315 | 235 to 243 | 0.76 | 0.6 |
+| Read p99 of those three, ms | 1.4 to 1.5; 1.6 to 1.7 on the disk | 1.5 to 1.7; 1.5 to 1.6; 2.7 to 3.2 | | No higher |
+| One volume: 4 KiB reads, thousands a second | 154 to 171 | 192 to 210 | 1.19 | 1.55 |
+| 4 KiB writes | 70 to 75 | 78 to 82 | 1.14 | 1.37 |
+| 1 MiB reads, MiB/s | 982 to 1,060 | 1,262 to 1,439 | **1.37** | 1.28 |
+| 1 MiB writes | 620 to 773 | 875 to 1,066 | **1.56** | 1.39 |
+| 4 KiB writes on the disk, thousands a second | 24 to 27 | 23 to 28 | 1.05 | |
+
+**The CPU goal conflicts with the tail.** It was nearly met only with one thread that was about 80% busy, which has the longer pauses under steal. Without steal, the limit of 85% saved 23% at the same p99. The higher p99 of reads on the disk is not explained.
+
+**Sends on an unused thread**, alone in a plain build with three alternating runs, took 1 MiB reads from 1,145 to 1,258 MiB/s up to 1,358 to 1,575, and writes from 726 to 906 up to 908 to 1,030. For batches of 4 KiB it lowered reads from 158,000 to 176,000 a second down to 147,000 to 156,000, so it applies only to payloads of 64 KiB. Small requests remain bound by their shard's one thread.
+
+| The patch cycle of 30 nodes, with `--away 3s` | Offered, thousands of IOPS | Completed | Worst pause, s | Failovers |
+|---|---|---|---|---|
+| Plain build, three runs | 400 | 343 to 385 | 0.52 to 1.06 | 0 |
+| Packaged, three runs | 400 | 386 to 416 | 0.42 to 0.98 | 0 |
+| Packaged, one run | 300 | 306 | 0.075 | 0 |
+| Packaged, one run with and one without demotion | 1,000 | 416; 462 | 2.4; 1.4 | 0 |
+
+The completed rates include the probe volumes. At 400,000 IOPS at most 1.2 cores are idle and the load generators take eight, so the pause of 50 ms is missed for lack of CPU. The 328 to 592 failovers above came from a build before 3288e27e, which ended [the verdicts on the disks of threads that wait for a CPU](link-congestion.md#slow-disks-and-slow-cpus). That cause is inferred.
+
+**SPDK** 25.05.1 ran as in [the earlier comparison](engine-goals.md#against-spdk), but for 10 s, with replicas of 256 MiB, and on four cores of a busy Xeon machine. The nodes had a log and a cache of 32 MiB. In two rounds, skewed durable writes ran at 15,700 and 14,900 a second on SPDK, 14,200 and 18,900 on a plain build, and 14,500 and 18,800 on 0.4.0. So twice SPDK is still missed, with 0.9 to 1.3, for the reasons given there.
 
 ## What stands in the way
 
