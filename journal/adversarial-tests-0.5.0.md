@@ -68,3 +68,8 @@ Both runs had `--demotion --snapshots`, and drew from every fault that their dis
 
 139 scripts ran against a build with demotion on by default, from before the landing of backups, and 130 passed. One shows the known clones on different nodes. The other eight did not reach their scenario:
 four need daemons of 0.2.0, two wait for a growth beside an absent node or a hung disk, which is a known issue, one needs the CSI driver's executable, and one refused the noisy machine. The ten Kubernetes scripts were not run.
+
+## The early failover of a stalled target
+
+Three clusters of six nodes ran a checked load for 170 s. Of 93 freezes of a target, 19 caused that failover. Within 250 ms, 17 of those were followed by a kill of the new target, the old target, a follower or the leader.
+The 469,000 requests had no violation and no error. The rule never applied while the machine's CPUs were saturated, and it was not tried with a power loss.
