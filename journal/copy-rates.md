@@ -61,7 +61,7 @@ Data bypassed the log from runs of 256 KiB, and a copy beside hosts is at most t
 | Rebuild into an empty node | 46% | 10 and 1% |
 | Balancing | 41% | 4 and 2% |
 
-The rates of those runs say nothing. Their machine had a control p99 of 8 ms to 4.8 s, and its CPUs waited up to 1,289 s for the host's in the later runs. The rebuilds ran at 17 to 177 MB/s with either threshold. So the gain in MB/s is not measured, and the results above precede this change.
+The rates of those runs cannot be compared with the others. The command lacked `--dir /dev/shm`, so the eight loop devices were in the temporary directory, probably on one virtual disk. The control p99 was 8 ms to 4.8 s, and the CPUs waited up to 1,289 s for the host's in the later runs. The rebuilds ran at 17 to 177 MB/s with either threshold. So the gain in MB/s is not measured, and the results above precede this change.
 
 ## What stands in the way
 
