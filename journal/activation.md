@@ -56,3 +56,31 @@ With `min_copies` 1, "all required members have answered" could mean one restart
 acknowledged writes in a scripted test. A stale replica is no help, because the disk may be from after that one left.
 The volume now waits for the operator, as I9 says. The cost is manual repair after a restart of the last replica,
 for a setting that is not the default.
+
+## The rules of release 0.5.0
+
+The new target opens a session on every member, which fences older epochs, and chooses a log:
+
+| Situation | Log chosen |
+|---|---|
+| Its own replica is required, trusted and does not lag | its own, at once |
+| A trusted required member that does not lag has answered, or any two trusted required ones | the most advanced of the answers |
+| All required members have answered, one that does not lag or any two are not empty, and there are two or more or the volume has one replica | the most advanced of the answers |
+| Anything else | none: it waits, and the volume names the replicas that it needs |
+
+A member whose storage has failed still answers with its log. A member whose disk is
+declared lost counts as an empty answer, and so does one that has gaps or
+has lost a part of its log. No log is chosen while a required one is unreadable and no other required one is complete.
+
+Each store reports the number of its last log frame with an entry. If it opens with fewer frames, all its
+replicas have lost a part of their logs. A member on an offline node that an operator has evacuated counts as an empty answer.
+
+A single-replica volume's record has a position that its target has recently reported committed, and a log that ends
+before it is never chosen. A log that lacks an entry which another answer has committed is never the most advanced.
+
+A replica is **trusted** when it has been made identical to a chosen log since its process started.
+The target appends the epoch's first entry, and each member keeps the prefix that it shares with the
+log, discards the rest and receives what it lacks. A member that lacks committed entries catches up as
+described below.
+
+In the usual case the fence, the first entry and the first host writes share one sync on each member.

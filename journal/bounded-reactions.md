@@ -39,3 +39,31 @@ One run each at 24 Mbit/s, on four cores.
 | A node loses power | Offline after 2.1 s; its 62 targets fail over, and no other | 7.2 s, on another node's busy volume |
 | One link is cut | 8 drops and 10 switchovers | 8.2 s. The grace period was then limited to 2.5 s |
 | One node, or four, limited to 12 Mbit/s | None | 3.7 s; 5.1 s |
+
+## The rules of release 0.5.0
+
+### One rule for every reaction
+
+A drop, a move, a failover, a delta or a rebuild adds load. So one that leaves a **running** node needs all of these:
+
+| Requirement | Meaning |
+|---|---|
+| Evidence that stands out | Timeouts follow the network, and a node is compared with the fleet and with its own number of peers |
+| A destination that is doing better | A target that still serves does not move to a draining, drained or congested node. Deltas and rebuilds prefer a node that is not congested |
+| Room in the fleet's budget | Three reactions for each replica of a mean node, for one node in 100, and at least 64. It refills in 60 s. `status` warns while it is empty |
+
+An offline or restarted node and a failed or hung disk need none of them, so a dead rack is left at once. A volume that has stopped
+serving, or whose required member has been unreachable for 2 s, does not wait for the budget. Nor does a delta or a replica that a drain needs, and a drain retries a dropped replica after 1 s if the target has no other destination.
+
+### Timeouts follow the network
+
+The times on this page are those of a quiet network. Only replies and heartbeats that have arrived extend them, so a dead node extends none.
+A **peak** is the longest recent round trip, halved every 5 s. It counts for all peers or nodes if a tenth of them, and at least two, have had it.
+
+| Where | Timeouts | Rule |
+|---|---|---|
+| Node | Member, link, and the hold limit of a volume | Longer by 4 times the peak, and by at most 8 s |
+| Node | A silent link | At least 3 times the peak |
+| Controller | `heartbeat_timeout`, and the time that a failed link has to recover | At least 8 times the peak of the nodes' round trips or of late heartbeats, up to 8 s and 2.5 s |
+| Controller | A heartbeat beside closed links | At least 3 times that peak |
+| Controller | A host's report of a silent node | While the node or the fleet is congested, or most nodes are short of CPU, the host must repeat it for 1.5 s |

@@ -52,3 +52,45 @@ only in the simulator.
   held requests for 2.1 s (51fcdc9). Lateness has counted in flight since, but the probe is unchanged.
 
 Later changes are in [severity, probes and the cap](verdict-severity.md).
+
+## The rules of release 0.5.0
+
+| Evidence | Mild: 2.4 s | Severe: 0.6 s |
+|---|---|---|
+| Host requests are over 10 ms late on a disk | 30% of the time | 70%, or a backlog of 120 ms |
+| TCP segments are lost, either way | 3% | 6% |
+| A nearly idle disk takes 12 ms, or over 40 ms with 20% CPU steal | For 4 s | |
+
+A share must be 8 times that of the other nodes, or twice with a backlog. It does not count within 3 s of a
+catch-up, of slow disks across the fleet, or of overload: the node's shard is busy, or it sustains 1.5 times the median node's work. A disk that is
+always late and does less than that counts anyway. At most one node in 50, rounded up, has such a verdict, apart from offline and retiring ones. Far worse
+evidence can double that. `status` names a node beyond the cap, which stays in service.
+
+A new backlog of 200 ms that keeps growing, on a disk that works but does less than usual, gets its verdict at once.
+
+A round trip is late after 20 ms, or up to 60 ms on a slow network. If 25% of those to a node or in the fleet are late, its disk does not count, and from 60% of its own neither do its losses. Such a node is short of CPU or bandwidth, and sheds load if volumes wait for it. Otherwise it stays in service, and the volumes whose target it has feel its delays.
+
+On a **noisy fleet**, where symptoms such as CPU steal come and go, a symptom must last four times as long as those did, or build twice their backlog: at most 20 s
+or 1 s. Hosts' reports about a node are ignored during a stall of the common length.
+
+A node whose egress window is full is **congested**. Its losses count only if it does under half
+of the median node's work, and its targets then switch over. Its backlogs count against no disk. While a tenth of the nodes are congested, only a disk counts whose requests reach 100 ms, and
+which is late for 90% of the time or has a backlog of 1 s. While the CPUs of most nodes are 90% busy, losses count too.
+
+A thread that waits for a CPU sees its disk's completions late. So on a node whose timers fire over 5 ms late, a disk counts only if its requests take four times as long, or 400 ms.
+
+A node is also degraded if its links fail with a tenth of its peers, at least two and twice as many as the median node's, if two links stay cut for 1 s (15 s if only new volumes need them), or if a disk request takes 5 s and at most a third of the disks hang.
+
+A degraded node gets no new work, and volumes stop waiting for it where `min_copies` allows, with a delta if necessary. `status` names those that
+still wait. Its targets switch over. Those that cannot fail over after 3 s (160 s for a nearly idle disk), or at once on severe evidence. So do those behind a severely slow disk, unless demotion masks it and its backlog is under 1 s. With failed links, only unreachable replicas are
+dropped. A slow disk other than `data_dir` is degraded alone, unless its node has a second fault.
+
+After 5 s it is **probed**: its replicas catch up and get every write, but no host waits for them. A slow disk also gets reads, up to its
+usual request rate. It recovers after 5 s without a symptom. A failed probe or a relapse doubles the exclusion, up to 160 s. A restart, the end of a
+hang and a new leader each clear the verdict. After `rebuild_after` its replicas are rebuilt, for one node in 100 at a time. A relapse
+continues that time, unless the node was in sync for as long as its last exclusion.
+
+`status` also names a node that cannot save its records. Nothing waits for its reports, and its stale replicas are rebuilt after
+`rebuild_after`. If it or a hung disk holds a volume's last in-sync replica, the volume is restored from a delta and a stale replica.
+
+A node whose disk has **failed** gets no new work, and its replicas are rebuilt at once.

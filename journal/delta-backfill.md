@@ -20,3 +20,26 @@ versions of the delta's own blocks, which would replace one whose stamp is unrea
 is corrupt on the in-sync replicas.
 
 4,000 random seeds converted 568 deltas, with no failure.
+
+## The rules of release 0.5.0
+
+Targets report and the controller decides. A target reports each member as pending, behind, ready or
+failed, for one epoch and membership version.
+
+- **Adding.** A new or returning member is `syncing`. When it has caught up and keeps up, the target
+  starts to wait for it and only then reports it ready. It keeps waiting until it sees a newer membership version, because
+  until then a promotion may commit.
+- **Dropping.** The controller drops a member only if `min_copies` of the remaining members are ready, one
+  of them a full replica. A failed member needs no full one beside it in a restore that serves. The target stops waiting when it sees that record. A failover from an offline
+  node, or from a slow or hung disk, drops that node's replica in the same record, if the old target's last report allows it and every
+  other required member is in sync, trusted and on a healthy node.
+- **Deltas.** If too few would remain, the controller first adds a delta replica on another node. It
+  starts empty at the committed position and receives every entry after it. One transaction then requires
+  the delta, records its start, and drops the other member. That member was still required when the start
+  was chosen, so it holds everything up to it: each acknowledged write stays on two disks.
+- **Backfill.** If a rebuild has no node but that of a required delta, the delta copies the writes up to its
+  start and stays required meanwhile. Once that is durable, one transaction makes it in-sync. A disk that is
+  rolled back to before the backfill is rebuilt.
+- **Rebuild in place.** If no other node is eligible, a damaged replica is replaced by an empty
+  one on its own node, while a full replica elsewhere is ready. If too few members are ready to drop it, the new
+  replica takes over its role and is behind, like a disk that has returned empty.

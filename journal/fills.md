@@ -75,3 +75,16 @@ that discards, but that cause is not proven.
 
 The import's target receives each block, sends it to two replicas, reads it back and sends it again. Its largest costs are the kernel's socket copies and wake-ups. Without
 the network's checksums, which the comparison makes redundant, it ran at 382 (375 to 388), within the noise, so they stay. With one replica it ran at 605 (467 to 637).
+
+## The rules of release 0.5.0
+
+A **fill** implements reverts, clones and restores of backups. The record names its source and bars hosts, and the target writes ordinary entries.
+A revert starts a new epoch, and writes the snapshot's version of each block whose stamp is above the snapshot. A clone's record lists the
+parent's replicas. The parent's record lets the clone's nodes read snapshots, and keeps the target from deleting that one. The leader
+removes the fill from the record once the target has committed its end. A **view**, which serves the export of a snapshot, is a clone that is
+never filled. Its target passes each read on to the parent's replicas, without a barrier, because a snapshot never changes.
+
+| Rule | Safeguard |
+|---|---|
+| A `FillProgress` entry follows the acknowledged writes of all blocks below it. The next target resumes there, and a salvage starts again | `FillOrder` |
+| Replicas keep the latest such entry in their state, and a skip carries it. A target does not repeat a fill that it shows as finished, or as replaced by a later one | `FinishedFill` |

@@ -93,3 +93,27 @@ Failure detection had 3,200 lines and 124 constants in 19 files, without unit te
 - **A switchover needs the slow node's reports.** Behind a queue of 1 s they call the other members failed, and the targets leave only by the failover for failed links.
 - **A drain whose only destination is a shed replica moves the target there.** With three nodes of ten retiring beside one at 3 Mbit/s, that paused a volume for 8.8 s. The alternative is a whole copy.
 - **Hosts on a slow machine** gain only what its node sheds.
+
+## The rules of release 0.5.0
+
+A node **sheds load** if many volumes wait for it while few wait for the others, whatever the cause: CPU steal, a slow interface, a limit on packets.
+`get nodes` shows the state `shedding`, and `describe node` and `status` give the evidence. The events are `node-shedding` and `node-relieved`.
+
+Targets report each volume whose oldest request has waited for 120 ms, and the node that it waits for. A wait counts up to 500 ms, against the end of the link that has more waits in all.
+A node is **saturated** if their sum is at least 1.25 s, 8 ms for each of its replicas, and four times that of the fleet's upper quartile. No node is while that quartile reaches the first two limits itself, because the fleet then has no room.
+With fewer than six working nodes, most volumes wait for the slowest one anyway. It must then also answer half of its round trips late, four times the share between the others, while the CPUs of most nodes are under 90% busy.
+Each second of saturation takes one step:
+
+| Step | Effect |
+|---|---|
+| 1 | Its targets switch over, the busiest first, to replicas that shed less and are not saturated. Drains, failovers and new members prefer other nodes, and neither `rebalance` gives it any work |
+| 2 to 4 | The replicas with two thirds of its remaining requests are no longer required, where `min_copies` allows. They get standing deltas |
+| 5 | The same for all its replicas |
+
+A node that does 1.5 times the median node's work, and nearly as much as any node that keeps up, takes only the first step, and so does one of only three working nodes. A drain that has no other destination gets a shed replica back and moves the target there, so that volume can pause for seconds.
+At most one node in ten sheds load, rounded up, or twice as many at three times the threshold. Those further nodes move only the targets that are busier than their mean, and the others when their replicas are shed. That cap replaces the fleet's budget for its moves and drops, and not for its deltas.
+
+After 20 s without saturation the latest step is taken back, and the first after 60 s. Each relapse within 10 minutes doubles that time, up to 320 s. Targets return with the next `rebalance` or rollout.
+Replicas that are shed `rebuild_after` after the first ones were are rebuilt elsewhere. The verdict outlasts a restart of the node, and a new leader clears it.
+
+A rollout neither waits for shed replicas nor counts them as lost redundancy. A node that starts to shed replicas after the rollout has restarted it counts as unhealthy.

@@ -58,3 +58,24 @@ The cost: an incumbent that reconnected just before a clone appeared loses those
 ## A second SPDK process
 
 `spdk_nvme_perf` has a new Host Identifier in each process, and gives up a Connect after 500 ms. The probe allowed the previous process 1.5 s to reconnect, and 12 s on a node that it had never used. Neither wait applies now after a shutdown notification, or to an initiator that was admitted while the node was running. Beside a running process, any PDU 50 ms into the probe answers it (before: 1 s), and the held Connect is refused when the controller withdraws the probe (before: after 4 s). Two programs on different volumes of one NQN stay refused, because both would see all its namespaces.
+
+## The rules of release 0.5.0
+
+The first machine that connects owns its NQN, and reconnects without the controller. Any other, such as a clone, is refused while the owner answers on any path. `status`, `get hosts` and a `host-conflict` event name it. An owner that is silent for 2 s is fenced and the newcomer admitted (`host-takeover`), so a host that reboots or changes its address returns by itself. A node that cannot save its records counts the owner as answering until its association there ends.
+
+| Host | Identified by |
+|---|---|
+| The client library; the agent with an NQN other than `/etc/nvme/hostnqn` | A random host ID. Once fenced, it is refused until the program restarts or the machine reboots |
+| Any other | `/etc/nvme/hostid` and the source address. The agent declares further addresses; nvme-cli alone must use one (`--host-traddr`) |
+
+A host's record keeps 4,096 fenced IDs of the agent and of libraries before 0.4.0, and then refuses new ones. Once none of those can still run, detach its volumes, `delete host`, and attach them again.
+
+After an orderly disconnect, the next machine or program is admitted at once. Programs that run together, such as two `spdk_nvme_perf`, each need an NQN. The second gets Controller Busy.
+
+Clones that share both `hostid` and address, as behind NAT, send identical requests. So do clones of a running machine's memory, which share its random host ID. They are noticed when both try one node. Then:
+
+- Paths older than 12 s stay, and newer ones are evicted. If all are new, one stays, so only one machine writes. The age counts at the first refusal, also if no controller led then. Without the agent, the path to a node that is away throughout the conflict is evicted too. If a node refuses a clone and restarts before a leader knows of the conflict, its path is evicted and all others count as new.
+- Neither machine gets a new path until one has been stopped for 30 s, while the other keeps a path. If no path remains, stop one and run `voldrain delete conflict NQN`.
+- Without the agent, an eviction also lasts until you end it, because a silent clone may only be frozen. Stop the clone for good, `nvme disconnect` the other machine's paths that are reconnecting, and 30 s later run `voldrain delete conflict NQN`. Then connect those paths again.
+
+Such clones that are connected by hand to different nodes look like one machine. The agent and `nvme connect-all` try every node.

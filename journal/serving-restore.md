@@ -42,3 +42,18 @@ Ten nodes and 300 volumes ran on 4 cores of a heavily loaded Intel Xeon machine,
 With 768 MiB missed and 1,000 requests a second to those blocks, a read took 15 ms at the median and at most 79 ms. A kill of the target during that copy cost at most 85 ms, and so did the return of the crashed node, 87 ms. A restart of the first delta held reads for 2.6 s, because it is the only running source.
 
 **A wrong guess.** The faster copy made an expected failure pass, and that looked like a fix. Its eight blocks had only won a race against a failover. The test now holds its copies back.
+
+## The rules of release 0.5.0
+
+If the last in-sync replica fails while a delta is required, the target moves to a stale or empty replica. That replica is `syncing`
+until its gaps are filled, and the volume need not wait for that:
+
+1. The target fetches one block through the whole gap. That shows that the stale replicas and the deltas leave no hole, and it reports so.
+2. The controller adds deltas until `min_copies` of them are ready. One transaction requires them and drops the failed member. The record then has no in-sync replica.
+3. The deltas make each write durable and confirm each read. The target's own replica gets every entry before it is acknowledged.
+4. A read first **fetches** those of its blocks that lie in a gap. A fetch is an ordinary copy whose progress stays in memory.
+
+The volume is `degraded` meanwhile. It waits for the whole copy instead if no node can take another delta, if the target's replica is
+required or unproven, or during a salvage or a comparison after a restored store. If the sources stop supplying the gaps, it is unavailable until they return.
+
+A restore uses an empty replica only if all stale ones are on retired nodes. It first waits until those have been online for 1 s, because their release often follows their return.

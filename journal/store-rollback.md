@@ -244,3 +244,51 @@ Without its excuses, the simulator failed 35 seeds at 9aa1b4e. With only the mon
 
 For the first row, withholding the record was rejected because a snapshot would erase it from the inventory. A rule in the target,
 to stop when an unconfirmed record drops a member, misses a target that starts from that record.
+
+## The rules of release 0.5.0
+
+A node saves each record that it receives, in its **inventory**, before its shards act on it. The destination of
+a switchover does so before it asks for the handoff, and the other members accept the new epoch without its
+record, so no save is inside the pause. A failover waits for one save on the new target. A node whose save fails
+or takes 1.5 s reports that, and its waiting epochs move to other nodes.
+
+Each leader skips the store's revision forward to the time in microseconds, and records the range that it
+skipped. A node that has seen a revision in such a range proves a rollback, and the revision in each record orders
+the records of all histories.
+
+After a rollback the leader adopts the newest reported record of each volume, and changes nothing until that is
+**confirmed**. The first target to act on a newer record saved it, so the leader asks each node that could have
+been that target:
+
+| Member | Why it must report its replica, and no newer record |
+|---|---|
+| `in-sync`, `delta` | The target is one of them, and so is the target of a failover |
+| `syncing` | It can be promoted and made the target while no other member hears of it |
+| `stale` and full | `recover volume` can choose it while all others are unreachable |
+
+Only a process that has kept running can confirm, because a disk may have been rolled back with the store. A replica
+that starts under an unconfirmed record is fenced above every lost epoch. So it confirms nothing, to any later leader
+either, and no old target can use it.
+
+If a member is fenced beyond the record's epoch, or has lost its record or its replica, the leader waits for every node
+and adopts their orphans. Every acknowledged write is on two disks, so one of them reports it. The next epoch chooses
+the most advanced log of all members that reported, whatever their roles, if a required one has a complete log and fewer than `min_copies` required ones have none. A node never receives an unconfirmed record
+unless it has saved one for the same replica. If `delete node` removes a member from an unconfirmed record, its target stops.
+
+Every other record, and every deletion, has such a version too, and the newest wins. Three **holders** in different
+failure domains save them all, and a command is answered once two have. Otherwise it fails after 2 s as `unavailable`, although its change stands. The holders also save the records of single-replica volumes. A host's record is also saved by
+the members of its volumes, without its secret, and a retiring node's record by every node.
+
+After an ordinary election any node may be about to prove a rollback. The leader therefore gives no snapshot to a node
+that has restarted, and leaves a volume with a silent member alone. That ends when every node has connected. Otherwise
+it ends 1 s after the latest connection or 5 s after the first, but not before the controller has been listening for 6 s,
+which covers a node's longest delay between attempts.
+
+No timeout ends that wait after a **cold start**, when the leader has followed no other. Its rule rests on the
+**witnesses**, which the cluster's record lists. A new volume is initialized, a syncing member is promoted, and `min_copies` is lowered, only after half of them have saved a revision whose
+record shows that intent. The end of a salvage waits likewise, unless too few are running. The list changes by joint consensus. So any other lost history that fewer witnesses have saved has only dropped members, and each of its writes is on
+`min_copies` members that the rolled-back record lists. The store has the state of the wait, so the next leader continues it. Meanwhile a restarted member opens no session, so that no
+replaced target can use it.
+
+A leader that is resumed from a snapshot has lost all its streams. So a running node that connects again gets its snapshot only after a
+heartbeat on an older stream from outside the control plane. Without such a stream, a cold start begins.

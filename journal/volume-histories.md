@@ -53,3 +53,53 @@ lives in the replica's state, where it covers every kind of member.
 **Open.** A replica of 0.2.0, or one that has missed 32 epochs, is compared by its sequence number and by the background
 verification only. The mark of a forked replica is in memory, and the target sets it again after a restart.
 After rollbacks of several disks, a target can stop in each epoch because a member is ahead, until `recover volume`.
+
+## The rules of release 0.5.0
+
+### Salvage
+
+`recover volume` removes the members that are offline or damaged from the record, and starts an epoch in which all
+others must answer, whatever their roles. A member that is damaged or declared lost later is removed then.
+
+1. A member whose committed position the latest history excludes is diverged, and leaves. So does one that precedes the lineage of a complete replica. Each other one commits the
+   entries of its tail that another's lineage includes, or about whose numbers no more advanced member has a say.
+2. The log continues 2^32 numbers after the most advanced member's, and every member gets a gap from zero, or from its start as a delta,
+   because members may have used one stamp for different writes.
+3. The target copies every block in its gap from every member, whether or not that member covers the gap. The
+   highest stamp wins. A block of a corrupt map page stays corrupt, unless other members cover all that its member held.
+   The comparison of a block of 0.2.0 waits for every member.
+4. The other members fill their gaps from the target. The volume serves once `min_copies` are required.
+   A delta is added only if too few full members can catch up.
+5. Meanwhile the target fences the removed members over the replication links, because their nodes may only be cut off
+   from the controller. It serves once they have answered, or after 3 s.
+
+The result has the latest write that any remaining member holds for each block. If those members leave no hole,
+nothing is lost.
+
+The end of a salvage starts a new **history**: the record notes its epoch. A replica whose last entry has an older
+epoch is **diverged**, and so is one whose committed position the target's **lineage** excludes: the last position of each
+of its 256 latest epochs. So is one that has missed more epochs. It answers as an empty one, takes no entry and is no source. The controller replaces it and keeps
+it as an orphan. While it is still a member, `recover volume --from-node` returns to it and gives up all others.
+
+A 0.2.0 target or a hole in a log leaves a lineage that starts late. A member from before its start catches up, and then compares
+all its blocks with the target, or else an in-sync member, before it is complete. A difference makes it diverged.
+Until then it is **unproven**: no member copies from it, and a restore on it waits. A salvage merges it only with the
+operator's consent, unless the lineage of another proven member includes it.
+
+### Leases
+
+A salvage from a member that was not required fences nobody for whom the old target waits, so the operator must
+state that the absent nodes are off. To limit the loss if that is wrong, a target with such a full member
+needs a **lease** of 7 s, which counts from the time at which its node asked for it. No promise depends on it, and no salvage waits for it.
+
+| Renewed by | When |
+|---|---|
+| The leader | With each heartbeat, while no standby can have replaced it |
+| More than half of the cluster's nodes, including the target's | Over the replication links, after 2 s without the leader |
+
+The salvage raises a revision in each removed node's record, and no peer renews the lease of a node that has not applied it.
+A lease counts on `CLOCK_BOOTTIME`, which includes a suspension, but not a pause in which the hypervisor stops the clock.
+
+The leader waives all leases while half of the nodes are offline or retiring. An outage of the control
+plane therefore stalls such a volume only if at most half of the nodes run, and the last leader had not found the others offline or retiring.
+A leader that a standby may have replaced repeats no waiver, so its nodes get no heartbeat and also try the other controllers.
