@@ -271,3 +271,69 @@ What stands in the way is the sum of the detection, which takes 300 to 400 ms, a
 probably because the load had extended the timeout. A shorter detection would move targets in the ordinary stalls of noisy machines. The rule has not run on such machines.
 
 A node that stalls repeatedly for less than that loses its targets by switchovers, which copy nothing.
+
+## The protocol's rules in release 0.5.0
+
+### Demotion
+
+In a volume that allows it, an entry is **acknowledged** before it is committed, once all awaited members but a demoted one hold it.
+The log keeps the entries between the two positions, and a read lays them over the committed blocks. The **lagging set** names the required members that
+may lack an acknowledged write. The **in-sync position** is the later of the last acknowledged entry and the epoch's first entry.
+
+| Rule | |
+|---|---|
+| Report | The target reports its whole set with a counter, and at most one requested member. The newest report of the current epoch replaces the leader's set. The target accepts only the answer to its latest report, and reports again on each new stream |
+| Grant | The leader adds the requested member to its set if the report has the epoch and membership version of its working record, and the set has no other member. At least two and `min_copies` required members must remain, one of them full, and none lost or permitted to shut down. It grants nothing during a restore or a comparison, for the destination of a move, or while the drop of another member would wait for the readmission |
+| Lag | The acknowledged position moves away from the member only while that has stalled. Otherwise it advances by three bytes for every four that the member stores. Once the member has made progress under a grant that is 1 s old, no further stall counts |
+| Readmission | The target waits for the member again once it holds the in-sync position. The next report then omits it, which ends the grant |
+| A new leader | Until the target reports, the set is all required members, because a deposed leader may still grant. If the record allows no grant, it is the record's set. A node never returns to an older leader |
+| The record | Each new epoch or membership version has the leader's set. Raising `min_copies` or disallowing demotion advances the version. A new target starts with the record's set, and asks for its own grant. It commits what a demoted member without gaps has stored, although that member is not complete before it holds the epoch's first entry |
+| Dropping | `min_copies` members outside the set must remain, one of them full |
+| Promotion | A member is ready only with the in-sync position |
+| A restored store | Demotion is allowed only after the witnesses have saved that intent, and an unconfirmed volume gets no grant |
+
+The arguments below carry over, because the target waits for every member outside the current leader's set, and for all but one of the
+others. So one member outside the set, or one of any two required members, has every acknowledged write, and fencing those stops the old epoch. A read always needs
+the target's own session, because the two fenced members may be the target's and the demoted one.
+
+### State
+
+A volume's **record** in the control store holds its epoch, its target (a node and one run of that
+node's process), its members with their roles, a membership version and its attached hosts.
+
+| Role | Receives writes | Required | Read |
+|---|---|---|---|
+| `in-sync` | yes | yes | yes |
+| `delta` | yes | yes | never by hosts |
+| `syncing` | yes | no | never by hosts |
+| `stale` | no | no | never by hosts |
+
+A **replica** is a set of 4 KiB blocks and a short log tail.
+
+- The target numbers writes. A log entry's **position** is its epoch and sequence number. Sequence
+  numbers continue across epochs, and each epoch begins with an entry that changes no block. Two logs
+  that contain the same position are identical up to it.
+- An entry is **committed** once all required members hold it durably. Only committed entries reach
+  the blocks, so an uncommitted tail can always be discarded.
+- Each block has a checksum and a **stamp**, the sequence number of the entry that last changed it.
+- A **gap** says that a range of blocks may lack the writes after some sequence number.
+
+A **session** is one target's use of one replica, in one epoch, on one connection. A replica has at most
+one. It takes requests only from the volume's members: from the target in the record's epoch, from any full replica's node in a later one, because a new target does not wait until its members have the record, and from the source of a switchover in an earlier one.
+
+### Writes and reads
+
+The target sends each write to every member that is not stale. A member replies when its node's log is
+synced. The commit position travels with the next write, or by itself within a second.
+
+A read goes to the target's own replica. Beside it, the target sends a **barrier** on the link to each
+other required member. One barrier serves all reads that arrived before it, for all volumes on that link.
+A replica that is fenced, deleted or failed revokes its session at once, so the revocation is ahead of the
+next barrier reply, and a closed connection revokes all its sessions. No clock is trusted.
+
+A volume with 512-byte logical blocks is replicated in whole 4 KiB blocks. The target reads and merges
+each block that a write covers in part, and later writes to the volume wait behind that one.
+
+Reads and writes wait for credit. A volume whose reads or writes make no progress for 2 s makes its path
+inaccessible. The target then returns all its requests with a path status, and hosts queue them until some path is
+usable. Waiting for credit counts as progress while other volumes' requests finish.
