@@ -163,6 +163,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Fuzzing the parsers](fuzzing.md)
 - [Emulating guests on one thread](guest-emulation.md)
 - [Local clusters](local-clusters.md)
+- [The fixes of release 0.4.0, and their cost](fixes-in-0.4.0.md)
 - [Reviews of changed tests](test-reviews.md)
 - [CI runs its jobs in parallel](parallel-ci.md)
 - [Checks of the protocol changes of 0.5.0 on real processes](protocol-checks-0.5.0.md)
