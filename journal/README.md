@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Work that the whole fleet does at once](synchronized-bursts.md)
 - [Measuring partial failures on one machine](fault-benchmark.md)
 - [Measurements of the data path in releases 0.1.0 and 0.2.0](data-path-measurements.md)
+- [Benchmarks of earlier builds](earlier-benchmarks.md)
 - [A benchmark for 300 machines](fleet-benchmark.md)
 - [Congestion and demotion on noisy machines](congestion-pilot.md)
 - [Where the time goes at full size: the first run of 0.5.0](full-size-first-run.md)

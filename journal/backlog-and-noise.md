@@ -40,7 +40,7 @@ A first version of d396215, with 8 s of fault. Slowest request in ms, and the co
 
 Six traced runs at 80,000 IOPS met a machine with much steal: 0.16 to 12.5 s, with controls of 0.09 to 9.6 s.
 
-[The table of 5ed396c](../docs/benchmarks.md#faults) has one or two runs a cell, not three. What it leaves open:
+[The table of 5ed396c](earlier-benchmarks.md#faults) has one or two runs a cell, not three. What it leaves open:
 
 - **Slow disk and CPU.** Their verdicts came after 0.69 to 0.87 s, so the immediate verdict gained nothing at 77,000 IOPS. Which of its conditions held it back was not traced.
 - **Packet loss.** Linear timeouts show no gain. In the runs of 467 and 148 ms the slowest request waited in a queue; flow control had changed too. They were not separated.

@@ -1,6 +1,6 @@
 # The engine's goals, against release 0.1.0 and SPDK
 
-[The benchmarks](../docs/benchmarks.md#the-data-path) have the method and the ranges. This has each run, the limits and the attempts.
+[The benchmarks](earlier-benchmarks.md#the-data-path) have the method and the ranges. This has each run, the limits and the attempts.
 All machines are virtual, with one single-queue virtio disk without FUA, under ext4 without a journal and with online discard.
 The 8-core ones ran commit 2372a0c, and the 32-core one 6658662.
 

@@ -14,4 +14,4 @@
 
 **Test.** `privileged_submission_returns_while_the_queue_of_a_hung_device_is_full`.
 
-[The benchmarks](../../docs/benchmarks.md#the-cost-of-040s-fixes) have the cost of all of 0.4.0's fixes together. This thread is the likely cause, but was not measured alone.
+[The benchmarks](../fixes-in-0.4.0.md#what-the-fixes-cost) have the cost of all of 0.4.0's fixes together. This thread is the likely cause, but was not measured alone.
