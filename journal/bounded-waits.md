@@ -57,3 +57,31 @@ With a small pool, the new record of waits showed 64 KiB reads waiting 5.5 s for
 ## Naming the cause
 
 Timestamps on every stage of every request would cost the fast path. A target instead samples its oldest read and write at each 50 ms tick, and a request of 100 ms takes the source that covers most of its life. A target cannot tell a stopped peer from its link, so each shard reports its own late ticks, and the controller matches them by wall clock.
+
+## The rules of release 0.5.0
+
+### Where a request waits
+
+| It waits for | Until | Then |
+|---|---|---|
+| An entry in its host's queue, which has 128 to 1,024 entries by the node's memory | | |
+| Memory. A large write gets its R2T only then, so its data stays on the host | 9 s | It is returned |
+| Its volume's rate limits | 5 s | It goes on |
+| Room in the node's egress window, and credit on each link and disk that it needs | 9.5 s | It is returned |
+| Its replicas, once it has had its turn | 10 s for a read, and 14.5 s for a write | It is returned |
+| The network to its host, if it is a read whose data is ready | A further 5 to 10 s | It is returned |
+
+The times count from its arrival at the node, so a node answers each command within 20 s, and within 15 s if the host takes its data. A returned command has the status
+Internal Path Error. Linux and the client library submit it again on the same path, and the application sees only the
+delay. No socket that volumes share is ever left unread because of them. A volume gives up its path only when it makes
+no progress for 2 s, or longer if round trips are long. When a host ends an association, its requests that have not started are dropped.
+
+Busy volumes get equal [credit](../crates/replication/README.md#credits), light requests have room of their own, and a volume that has waited 250 ms goes first, as does one that has just switched over. Heavy writes slow down to the pace of a replica that catches up.
+
+### Every wait has a bound
+
+A saturated node or link serves all its waiting volumes in turn, so a volume's pause is a small multiple of one such round, whatever the depth of the others' queues.
+
+- A volume that is not served goes ahead of those with less usage after 0.25 to 1 s, longest wait first. It keeps that position when its requests are returned.
+- After 0.5 s without a write in flight, a volume sends its next write in parts of 256 KiB, whatever the congestion windows of its links allow. The same holds for entries that a demoted or reconnected replica has yet to be sent.
+- Each waiting volume may have 8 KiB of reads and 8 KiB of writes in the egress window, and each link 16 KiB in flight. Only lost packets lower these, and round trips over 0.5 s the first.

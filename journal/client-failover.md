@@ -25,3 +25,19 @@ Four cases needed more than that rule. Removing the answer to any of them fails 
 The kernel retransmits a SYN after 1, 3, 7 and 15 s, so a long connect timeout finds a rebooted silent node late. Each attempt gets 1 s, and the backoff is counted from the start of the attempt. In simulation a node is reconnected within 1.03 s, whether it refused or was silent.
 
 **Bug found by the tests.** With one configured endpoint the second discovery connection never started: it considered only connected nodes and configured endpoints, at a moment when the discovered nodes were still connecting.
+
+## The rules of release 0.5.0
+
+- A write that returned `Ok` is durable. One that returned `Timeout` may have taken effect, wholly or in part, but cannot overwrite a later write, also of another host. That relies on voldrain's fencing, which other targets lack. Between hosts it assumes that the node's monotonic clock loses at most 0.1% against this host's.
+- Path errors and lost connections are retried until `io_timeout`, 30 s by default. That includes requests on a detached volume. A new attachment has a new NSID, so open the volume again. Opening waits until a node serves it.
+- If an overloaded node returns a command after 5 s, the library sends fewer at once and keeps the rest in order. Until that backlog is gone, a request fails only if none of its volume, direction and size class has completed for `io_timeout`.
+- Concurrent requests are not ordered, and dropping a future does not cancel its write. At most 65,536 may be in progress.
+- Reads and writes above 1 MiB, and zeroing above 65,536 blocks, are split. Each part has its own timeout.
+- An NQN belongs to one `Host` or kernel at a time. A new `Host` needs a running controller, and waits up to 3 s for a predecessor. A reconnection waits up to 1 s if the node still has the old connection.
+- If a command is late and a Keep Alive unanswered for 400 ms, the host reports that node through its other paths, and the volumes switch over.
+- Once another path is optimized, the host abandons the old one when a command there is `stall_timeout` old (750 ms), or 250 ms old if that node answers nothing at all. Raise `stall_timeout` if healthy writes can take as long.
+- When a quarter of its nodes, and at least three, answer Keep Alive commands over 150 ms late, the host's own network is probably congested. The timeouts above, `admin_timeout` and that of a handshake are then at least five times that delay, up to 15 s, but `stall_timeout` grows by at most 2 s.
+  If the delay stays above 250 ms, the library lowers the commands in flight for each volume, direction and size class, down to one. The rest waits in order, as behind an overloaded node. The limit ends within 6 s of prompt answers.
+- DH-HMAC-CHAP uses the NULL group, which nvmet in Linux 6.12 refuses.
+
+A host is one task, with two sockets for each node and two for discovery. For many hosts in one process, run each with its callers on a current-thread runtime.

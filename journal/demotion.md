@@ -337,3 +337,60 @@ each block that a write covers in part, and later writes to the volume wait behi
 Reads and writes wait for credit. A volume whose reads or writes make no progress for 2 s makes its path
 inaccessible. The target then returns all its requests with a path status, and hosts queue them until some path is
 usable. Waiting for credit counts as progress while other volumes' requests finish.
+
+## The thresholds of release 0.5.0
+
+### What is masked
+
+| Stall | Effect |
+|---|---|
+| The node, disk or link of one replica that is not the target's | Reads and writes continue |
+| The target's own disk | Writes continue, and a late read is repeated on another replica |
+| The target's node | The volume pauses until another node takes the target |
+| Two replicas at once | The volume pauses |
+| Any stall while no controller leads, or while a volume has only two required replicas | The volume pauses |
+
+A replica is late when it is 5 ms behind all others, or twice the node's median write latency if that is more. Reads then continue without it.
+Writes do so only while it has **stalled**: its disk or link has finished nothing for that time, and for twice its own usual latency. They do not while the target's
+egress window has been full for a second, unless its own disk is the late one. A replica
+that stalls for a second is dropped, as without demotion.
+
+### A stalled target
+
+When a node's heartbeat is 300 ms overdue, its targets fail over. Its replicas stay required, and the new targets demote them, so a stall of under a second costs no resync.
+That applies to a volume whose other replicas are all in sync, and whose hosts have a path to one of them on a node that is not cordoned. Any other volume waits for `heartbeat_timeout`.
+
+The rule is for a single stall in a quiet cluster. It does not apply while a second node is silent, while the node or the fleet is congested, or while most nodes are short of CPU, or for `election_grace` after an election or a pause of the leader.
+The time is at least three times the node's recent worst heartbeat delay, and follows the network like `heartbeat_timeout`.
+
+### A node that stalls repeatedly
+
+The stall of a target's node is not masked. So the targets of volumes with demotion switch over from a node whose heartbeat was 200 ms late six times in a minute,
+and four times as often as the median node's. Its replicas stay. This is the first step of shedding load, and it ends a minute after the last stall.
+
+### A replica that is only slow
+
+A demoted replica still receives every write, under flow control, and the target keeps those that it has not sent yet. Once the replica makes
+progress again, the volume acknowledges at most three bytes for every four that the replica stores, until it has caught up. So no write waits for the
+whole backlog, and a saturated link or a slow disk paces its volumes as it does without demotion. If such a replica has a backlog,
+writes take a third longer on average until that is gone.
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| The backlog of one volume | 512 writes or 8 MiB | Each write waits until the replica has stored an earlier one |
+| The backlogs of one node | An eighth of `buffer_memory` | No backlog grows. At twice that, writes wait for every replica |
+| A node's messages that ask for demotions | 20 a second, after a burst of 100. If the leader takes over 10 ms to answer, one in five times that delay | Requests wait, and share the next message |
+| A node's requests for demotions | 200 a second, after a burst of 400 | Requests wait, oldest first, so the longest stalls are still masked |
+| Repeated reads, unless the target's disk has stalled | 5% of a node's reads | The read waits for that disk |
+
+### What operators see
+
+`get volumes` marks a demoted replica as `node-2(lagging:40ms)`, and each candidate as `(unknown)` until the target has told the leader which one
+lags. The web page shows the same, and the API has it in a volume's `lag`. The volume stays healthy. Nodes count demotions, refusals, early writes and repeated reads.
+
+- A drain moves the target to a replica that does not lag, and waits only if there is none. It retires another replica once the lagging one has caught up, or a standing delta is ready.
+- `ok-to-stop` ignores a demotion of under 1 s. If the stop erases an ephemeral disk, it counts one copy fewer.
+- `replace node` counts a lagging replica as a copy only beside another required one.
+- `recover volume` needs `--powered-off` unless a replica that is in sync, or any two required ones, are reachable.
+
+The protocol has the rules.

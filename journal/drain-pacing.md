@@ -51,3 +51,18 @@ Wall time of the core and the model together, on a busy 32-core machine (`measur
 | 1,000, 150,000, 33 | 1.24 s | 746 ms | 612 ms | 11 ms | 435 ms |
 
 A rebalance is the one decision that reads every volume, and a failover waits while it is planned.
+
+## The rules of release 0.5.0
+
+### What a drain does
+
+1. **Plan.** Commands less than `wave_window` apart form one wave. Its hot volumes go to the least loaded nodes, and the rest minimize the highest target count. `rebalance` plans the same way.
+2. **Prepare.** Each destination checks its links, and waits until the hosts have read its path state. After `prepare_timeout` another is tried. After three attempts a drain moves the volume unprepared, and any other move is abandoned. While the third replica lags, any move proceeds after 250 ms.
+3. **Commit.** Prepared moves get new epochs, many in one transaction, and switch over.
+4. **Retire**, if asked. The node's replicas become `stale`. Where fewer than `min_copies` would remain, a delta replica is added first, until that many full replicas are in sync again.
+
+A destination is an in-sync replica on a schedulable node, to which all connected hosts have a path. Without one, the drain waits for a resync, or builds a replica elsewhere and removes a surplus one. It never removes a connected host's last path.
+
+### Pacing
+
+A window limits the switchovers in flight. It grows by one with each short pause, and shrinks by a quarter after a slow transaction or a pause above both `pause_threshold` and three times the recent minimum. Preparations do not count, so a frozen host delays no other host. Failovers are committed before planned work, and resyncs last, the least redundant volumes first.

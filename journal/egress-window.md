@@ -103,3 +103,33 @@ Eight nodes on four cores and tmpfs, with up to 3% steal and other work on the m
 | `host-cut` | 1,200 | 762 (51) | 740 (26) |
 
 The runs on 32 cores that showed the false alarms were not repeated.
+
+## The rules of release 0.5.0
+
+### A congested network
+
+Heartbeats and barriers share a node's network queue with its data. So all its shards share one **egress window** for
+entries, read data and copies. The window is unlimited until the fastest reply to a barrier takes 50 ms. It then holds what
+the network delivers in 80 ms, and at least 64 KiB, and the backlog waits in the queues of the busy volumes. A shortage of CPU
+has the same effect. A delay that a smaller window does not remove within 1.5 s, as behind another program's traffic, is added to the 80 ms.
+
+While the window is full, volumes are served by their recent usage, least first, and one that has waited 1 s goes ahead, or sooner if it has over 8 requests queued. Copies get a quarter of the bytes.
+The limit ends after 30 ms of prompt replies, or on an idle node within 6 s. `voldrain status` names the nodes whose window is full.
+
+A queue that is shorter than 80 ms drops packets instead. When the links to a tenth of a node's peers, and at least two, lose segments or fall silent within 0.5 s, the node
+lowers the 80 ms by a quarter, down to 30 ms. Half of the reduction is gone after 5 s.
+
+Many senders can overflow the **inbound** queue of one node, so each link also has a **congestion window**. It is unlimited until the link shows congestion twice within 1 s:
+a lost segment, or barriers that have all been over 150 ms late for 0.5 s. Each such signal halves it, down to 16 KiB for a delay and to 8 KiB in four round trips for a loss, and writes are then sent in parts of 8 KiB.
+It doubles in each round trip while entries take under 20 ms, and 2 s after the last signal.
+
+From Linux 6.15, voldrain's sockets back off to a retransmission timeout of at most 1 s. Linux then closes a connection whose data has been unacknowledged for 14 s.
+Behind a queue of over a third of a second, that limit is three to six times the connection's round trip, up to 16 s.
+
+Congestion causes no failover. The benchmarks give the throughput and the pauses.
+
+### A commit log on a busy volume
+
+A write of up to 64 KiB that continues an acknowledged write, or rewrites its last 8 KiB, is taken for a **commit**. It goes ahead of the volume's queued writes that it does not overlap, and is a light request. From the eighth consecutive commit of a log, the windows also keep their queues short for it.
+So a database's log can share a volume with its data. Up to four logs are followed, and their writes must be whole blocks of 4 KiB. The client library gives them a queue of their own.
+Linux does not, so there a commit still waits for a free entry if the application fills the host's queue.

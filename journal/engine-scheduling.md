@@ -51,3 +51,59 @@ With the probe, noise has the same distribution on both sides of the comparison,
 
 - **Polling starves the durable write.** With `RWF_DSYNC` and a loop that spins on `epoll_wait`, a write took 4 ms, which is one scheduler tick. The likely cause is that the sync runs in a kernel thread bound to the same CPU. A `sched_yield` in each turn brought it to 154–184 µs.
 - **A stall of 21 to 30 ms in the discard scenario** appeared in a different function from run to run. It went away once the benchmark made the memory allocator return the preparation's memory before the measurement.
+
+## The rules of release 0.5.0
+
+### Storage
+
+Give a node a file system with `fallocate` and `O_DIRECT`. ext4, XFS, btrfs and tmpfs are tested. Each shard keeps its replicas on a disk in one locked directory, a **store**. [The engine's README](../crates/engine/README.md) has the algorithms and formats.
+
+| File | Contents |
+|---|---|
+| `journal-0`, `journal-1` | The write-ahead **log**, which all replicas share |
+| `container-N` | Up to 64 GiB of blocks and of the pages that map them |
+| `catalog-a-N`, `catalog-b-N` | Two copies of the **catalog**: every replica's state, the roots of the block maps, and the free space |
+
+One durable write to the log covers a batch of all replicas' writes. A **checkpoint** writes it back after 32 MiB or 10 s, at the hosts' pace. Runs of 256 KiB or more bypass the log, and in copies those of 64 KiB. Writeback, catch-up, discards and verification share one **budget** for each disk, which is at least 16 MB/s. It grows until they raise the p99 of the hosts' writes on that disk by 1.2 ms or 40%, whichever is more. The benchmarks show what hosts then get.
+
+### Space
+
+A replica takes 4 KiB for each written block, and 4 KiB for each MiB that has one, or several partial discards: 0.4% more than its data if dense, and double if single blocks are scattered. The default capacity sets aside 1.2% for metadata, and for each store twice `max_log_size` and up to 512 MiB.
+
+Discarded blocks are freed in the background, unless a snapshot keeps them. A discard of blocks that hold no data takes no space, unless a restore runs or their map is not in memory.
+
+The store reuses freed space, and also returns it to the file system:
+
+- Whole MiBs return after 10 s, and slowly while hosts use the disk.
+- Smaller ranges return once they exceed a quarter of the store's data, up to 4 GiB of them, or once the disk is full. btrfs takes back only whole MiBs, so give a node on btrfs one shard.
+
+On a full disk, a write to a new block waits. Overwrites and discards continue, unless they are queued behind such a write of their own volume.
+
+### Faults
+
+Every block and map page has a checksum, which each read from the disk checks.
+
+| Fault | Effect | Action |
+|---|---|---|
+| Crash or power loss | The log is replayed. No block is torn | None |
+| A block or map page is corrupt, outdated or unreadable | Its blocks are copied from another replica | Check the disk |
+| One copy of the catalog is damaged or unreadable | It is rewritten from the other | None |
+| `secret-keys` stays unreadable for 5 s | It is renamed, and tried again at each start. The leader sends the keys again | None |
+| Two files of a store's catalog or log have exchanged names | Each is recognized by its first frame | None |
+| A container is missing, truncated, swapped or outdated | Its replicas are **damaged**, and are rebuilt | None. After a clean stop, putting the file back can restore them |
+| The log is corrupt or missing after a crash | Replicas copy what they may have lost | A single-replica volume waits |
+| The log is unreadable at the start | The store fails and changes nothing. It resumes once the affected replicas have `min_copies` in-sync copies elsewhere. A bad data sector affects the replica of its write, and a bad frame header all of them | Otherwise fix the disk and restart the node. To give up the last writes instead, `delete orphan` each orphan and `recover volume` each single-replica volume, until the store resumes |
+| Writeback can neither read nor copy a map page for 10 s, unless it maps 1 MiB that has all been overwritten | That replica fails, and keeps its writes. Writeback of the others pauses meanwhile | It is rebuilt. If it is the only one, fix the disk and restart the node |
+| A write or flush fails | The store fails. Its log keeps the writes | Fix the disk and restart the node, or replace it |
+| Both catalogs are lost or unreadable, or both copies of the identity or the inventory are unreadable | The node refuses to start, changes nothing and names the file. An additional disk is tried again every 2 s | The same |
+
+By itself, a store cannot detect the loss of the end of its log after a crash. That looks like an older disk, so other machines keep its position, and replication trusts no restarted replica alone.
+
+### Blocks of release 0.2.0
+
+Release 0.2.0 wrote a weak checksum, CRC-32C, which cannot tell apart blocks that end with their own CRC-32C. Run `voldrain verify` on such a volume, or wait for the
+scheduled verification. The replicas then rewrite those blocks with XXH3 in the background. A read or a copy that meets such a block starts the rewrite too, from that block on.
+The rewrite pauses while a full replica is not in sync. A restart of the node ends it, until the next such block is met.
+
+Until it is rewritten, each read or copy of such a block is compared with the other replicas. The block counts as corrupt if one of them contradicts it and none confirms it.
+So that read uses every replica's disk. If the disks of all other in-sync replicas hang, it waits until one works or they are dropped.

@@ -72,3 +72,31 @@ first. It also ignores the mean of fewer than five requests, which is one wait.
 The settle time applies only under load, and the reconciler learned of load once a second. In one test a rollout began
 right after the load, its canary was back within that second, and the next wave started at once. The baseline had the
 same gap. The leader now measures when a rollout starts. Always waiting would delay every wave of an idle fleet.
+
+## The rules of release 0.5.0
+
+The next wave is held while the fleet is worse than at the start. `rollout status` and the event log name the volumes
+and nodes, and the rollout continues by itself.
+
+| Held while | Limit | Default |
+|---|---|---|
+| The restarted nodes have not yet served load for this long | `--settle-time` | 10 s |
+| A restarted node is down, has lost a disk, is slow or suspected to be slow | | |
+| A volume of the wave still waits for a degraded node, other than one with failed links | | |
+| A volume is unavailable, or more volumes than this have lost a replica | `--max-degraded-volumes` | 0.1% |
+| Over 0.1% of the volumes exceed this mean latency, and twice that at the start | `--max-latency` | 100 ms |
+| A request has waited, or a volume under load was unavailable, this long in the last 5 minutes. A new leader starts them again | `--max-pause` | 5 s |
+| The wave's volumes could not do without it | | |
+
+A disk is suspected while it is persistently late, 3 times as late as the median disk in its quiet periods of the last 30 s, and 1.5 times
+as late as that disk now, unless its load explains that. A suspected or degraded one is cleared by 5 s of requests in which it is at most twice
+as late, both typically and in its quiet periods, and less than 10 ms later. It is also cleared by 10 s without requests.
+
+A large fleet always has a few nodes that are degraded or slow. While such nodes are running, and number at most 2% of the fleet and 10% of the
+restarted nodes, neither they nor their stale replicas hold a wave. `--max-unhealthy-nodes` replaces both limits. A restarted node that is still catching up
+5 s after half of its wave is done counts among them: it gets no target, and only the rollout's end waits for it. Their volumes can be exposed by a wave.
+
+Nodes that were unhealthy at the start do not count, nor do those with a label or an evacuation. Volumes and disks that were
+unhealthy count again once they have recovered, and a degraded volume also when it becomes unavailable.
+To go on regardless, cordon the node, or make
+the current health the baseline with `rollout accept`. `--no-health-gate` leaves only the last row, for one run.

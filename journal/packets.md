@@ -140,3 +140,19 @@ Neither gains alone. Linux leaves its interactive mode when a delayed ACK expire
 ## Not covered
 
 Before Linux 6.15 the routes of `peer-routes` and of the host agent set `quickack` and a fixed minimum RTO, so each message has an ACK of its own (reasoned). Messages still share packets there.
+
+## The rules of release 0.5.0
+
+A request is six messages, and on an idle link each reply also needs a packet for its acknowledgement. While the network or the processors
+have a standing queue, small messages share packets instead. A connection then sends one small packet in each **send interval**, which equals
+the queueing delay, from 1 to 128 ms. So a message is held no longer than it waits in that queue anyway, and the first one after a pause is not held.
+
+| Connection | The queueing delay is | Never held |
+|---|---|---|
+| A target's requests on a link | What three quarters of the shard's barriers exceed, above their link's shortest round trip. Half of the link's own delay applies if that is more | Replies |
+| Responses to a host | The same, for the shard | The response to the connection's last command |
+| Commands of the client library | TCP's round-trip time above its minimum, less 8 ms | A command on a connection that awaits no response |
+
+Output of 64 KiB is sent at once, and a shard whose sends average over 32 KiB holds nothing. From Linux 6.15, a socket's minimum
+retransmission timeout also rises to 16 intervals, and 56 ms at most, so that acknowledgements wait for the next message.
+A lost packet and a silent link then take that much longer to notice. `voldrain_node_held_sends_total` counts the held sends.

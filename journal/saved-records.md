@@ -114,3 +114,49 @@ deletions of nodes and hosts, and 72 lines convert the inventories of 0.2.0. It 
 tombstone that waits, a second test for a lost revision and for a complete set of nodes, the names of restarted nodes beside the streams
 that wait, a separate step that ended listening, and functions with one caller. About 20 lines of that are now in their callers, and
 the ranges added lines to `state/tombstones.rs`.
+
+## The rules of release 0.5.0
+
+### After a store rollback
+
+A restored or rebuilt control store takes the newest version of every record from
+the nodes, and waits where it cannot prove one current. P1, P2 and P5 have two exceptions:
+
+| Case | Consequence |
+|---|---|
+| The store is rolled back in place, and no witness can reveal that, against the assumptions or in a known case | The other members serve old data, a volume returns to its former attachments, or a new volume takes the name of one that the store lacks. The newer replicas are kept as orphans |
+| The operator ends the wait for a node | Writes and records that only this node holds are lost. That needs `--accept-data-loss` |
+
+Epochs and the identifiers of volumes and replicas are never reused if the controller's clock is not set back, or
+if any node of the lost history connects. Those of nodes, hosts and namespaces skip far beyond the lost history, by a
+random amount. Two restores of one backup can still overlap, if the second hears from no node that knows the first:
+
+| Identifier | When a node of the first history returns |
+|---|---|
+| Node | Its node gets a new one |
+| Host | Its volumes are adopted without that attachment |
+| Namespace | The volume with the older record is detached. The namespaces' UUIDs differ |
+
+### When a volume waits
+
+voldrain stalls a volume rather than guess. `voldrain describe volume` names what it needs, and
+recovery describes the remedies. With `min_copies` of 2 or more, the loss of any one disk,
+with any restarts, loses no write and needs at most one `voldrain replace node`. If the disk also held a
+single-replica volume, the command is `voldrain evacuate`. If the control plane has restarted too, in a small or partly upgraded cluster, `voldrain recover store --assume-current` comes first.
+
+- A required replica fails while no controller can commit.
+- A replica is stale or syncing, and for 7 s the target has reached neither a leader nor most nodes.
+- Fewer than `min_copies` replicas remain, and no node can take a delta replica.
+- A required replica is away, and all others have restarted, as after a power loss. The volume resumes without loss when
+  that node returns, or when its disk is declared lost. With `--min-copies 1`, the restart
+  of a volume's last required replica also stalls it.
+- The only reachable replica lags, or the leader does not know whether it does.
+- Damage to a node's log may have cost a single-replica volume a write, or all required disks are earlier copies.
+- After a restore of the store, no required replica is complete, or `min_copies` replicas are incomplete.
+- Every in-sync replica is away. A stale replica and the deltas since then can replace them.
+- The store was restored, and a node that may know a newer record is away.
+- The control plane has restarted, and an absent node may have writes that a rolled-back store would not show.
+- It needs a delta or a lower `min_copies` while more than half of the nodes have failed.
+
+A Linux host without the agent also waits for its own Keep Alive timeout when a target's node goes silent. That can
+exceed the 5 s of a planned drain (what a host sees).

@@ -125,3 +125,51 @@ pass over the volumes into compact arrays takes 114 to 121 ms. Both are from a t
 compiling, so only the order of magnitude counts.
 
 Copies are made one wave ahead. Further ahead, a destination could be retired before its copy has finished.
+
+## The rules of release 0.5.0
+
+### Waves
+
+A wave takes the nodes of one upgrade group, which share no volume, so it can be smaller than `--wave-size`.
+If the groups are smaller than half of `--wave-size`, or their repair is unfinished, a wave takes the nodes that share the fewest volumes.
+
+A volume with three or more replicas is **exposed** while a wave leaves it only one full replica. It still writes to two disks, but a crash of that
+replica's node stalls it until a node of the wave returns. `--dry-run` counts the exposed volumes of each wave, and `--max-exposed-volumes` limits them.
+The limit also counts replicas that are absent for other reasons. It shrinks a wave, and holds it if even a single node exceeds the limit.
+
+The rollout avoids the worse case of a volume with all its replicas in one wave. It moves one of them out during the wave before, and gives a new
+volume a replica outside the next wave if there is room. A wave must leave `min_copies` nodes running, so a cluster of three needs `--wave-size 1`.
+
+A node that is offline or has another team's drain label is passed over, and the rollout waits for it at the end. A drained node whose command
+has not started returns to service if a volume needs it after another failure.
+
+The rollout ends with a rebalance, which brings each node within 10% of the mean target count, or within 20% after fewer than 20 waves.
+
+### Maintenance windows
+
+`--until` and `--timeout` end the window, and the runner then exits with 3. A wave starts only if it is expected to end inside the window.
+That estimate comes from the latest waves with the same command. Until a wave has been measured, give one with `--wave-time`. A new
+`--wave-time` also overrules the earlier waves, until the next one is measured.
+
+A rollout that stops keeps its progress. That holds for the end of the window, `pause`, Ctrl-C and a lost runner. Nodes whose command has not started
+return to service. The others stay retired until their command has ended and they have restarted.
+
+At the end of the window or a `pause`, the runner first waits for its running commands and checks, and up to 15 minutes for a controller to take
+their results. Ctrl-C ends it at once, which leaves the nodes of its running commands `unresolved`.
+
+### The report
+
+```sh
+voldrain rollout report --label kernel-6.12                                # a summary
+voldrain rollout report --label kernel-6.12 --format html > report.html    # or json, csv
+```
+
+The report has who did what, each node's timeline, and for every volume its moves, its longest wait with the cause, and
+its time with fewer in-sync replicas than it should have. The HTML file has plots and needs no server. The control store
+keeps the last 8 reports, up to 48 MiB at about 110 bytes a volume. A change of leader does not affect them.
+
+- Volumes are measured while the rollout is at work, whatever the cause of a wait, and not between its windows.
+- A wait is the longest that a request took at the target, or that a move held I/O. A failover counts with its whole
+  pause. A time in which a volume under load was unavailable counts as one wait. Time in the host and in its network is not seen.
+- A time in which a node's process did not run counts for all its targets that had requests. Waits at a volume's own rate
+  limit are not counted.
