@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [A benchmark for 300 machines](fleet-benchmark.md)
 - [Congestion and demotion on noisy machines](congestion-pilot.md)
 - [Where the time goes at full size: the first run of 0.5.0](full-size-first-run.md)
+- [Where the time goes at full size: the second run of 0.5.0](full-size-second-run.md)
 - [Slow machines in a fleet of 60](slow-machine-pilots.md)
 
 ## Replication

@@ -103,5 +103,7 @@ or a wrong read. These runs took 81 core-hours more.
 | Plain, seed 3 | 0.61 | 0 | 665 | 16; 113 | 0.04: 1.8, 2.1, 2.1 | 0.05: 2.3, 2.3, 2.3 | 2.2: 4.3, 4.3, 4.3 | 8.7 |
 | 1 million offered, 830,000 completed | 2.9 | 0 | 4,448 | 129; 5,636 | 0.14: 2.7, 3.0, 3.0 | 0.15: 2.8, 3.3, 3.3 | 3.4: 6.4, **over 50** | **Over 57** |
 
-In overload, two of the wave's five nodes were not in sync after 50 s. The volumes that the wait named were out of sync on three nodes outside the wave. The probable cause is that those nodes had shed these replicas, and
-that the wave's nodes held the deltas that replace them. That was not confirmed.
+In overload, two of the wave's five nodes were not in sync after 50 s. The volumes that the wait named were out of sync on three nodes outside the wave. **Wrong guess:** that the wave's nodes held deltas for
+those. The events show that one of the wave's own nodes had shed 224 replicas before its restart, and got a third of them back every 20 s. The other had none out of sync, and probably had a volume in a change of members at the last query.
+A rollout does not wait for shed replicas, but the benchmark's single wave did, and the wait named any degraded volume of the node. The wait now names the shed replicas and their cause, and the benchmark ends a
+catch-up by the rollout's rule and says so. Ending the verdict at a restart was rejected: the node would be in sync for two seconds, and its volumes would then wait for it again.

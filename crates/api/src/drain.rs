@@ -19,6 +19,8 @@ pub struct Blocker {
 impl Blocker {
     /// The only reason that keeps a retired node from being stopped.
     pub const RESTORE_REASON: &str = "restore-in-progress";
+    /// `nodes-in-sync` gives this reason only if no other remains. A rollout does not wait for it.
+    pub const SHED_REASON: &str = "replica-shed";
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::future::try_join_all;
 use serde::Serialize;
-use voldrain_api::Condition;
+use voldrain_api::{Blocker, Condition, WaitResult};
 
 use crate::monitor::get_unix_time;
 use crate::testbed::Testbed;
@@ -37,12 +37,19 @@ impl Step {
     }
 }
 
+/// Like a rollout, a wave does not wait for the replicas that a node has shed. The report names such nodes.
+fn is_step_finished(result: &WaitResult) -> bool {
+    result.satisfied || result.blockers.first().is_some_and(|blocker| blocker.reason == Blocker::SHED_REASON)
+}
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct NodeTiming {
     pub node: String,
     /// From the step's command. Until the end of the run if the node did not finish.
     pub duration_s: f64,
     pub is_finished: bool,
+    /// It finished its catch-up without the replicas that it had shed.
+    pub has_shed_replicas: bool,
     /// Targets in a drain, replicas in a retirement, and copied bytes in a catch-up.
     pub work: u64,
     /// How often it had finished, and then no longer was.
@@ -83,13 +90,16 @@ impl StepTiming {
         let deadline = Instant::now() + testbed.step_timeout;
         let wait_for_node = async |timing: &mut NodeTiming| {
             let condition = step.build_condition(vec![timing.node.clone()]);
-            if timing.is_finished && !testbed.check_condition(&condition, Duration::ZERO).await?.satisfied {
+            if timing.is_finished
+                && !is_step_finished(&testbed.check_condition(&condition, Duration::ZERO).await?)
+            {
                 (timing.is_finished, timing.relapse_count) = (false, timing.relapse_count + 1);
             }
             while !timing.is_finished && Instant::now() < deadline {
                 let result = testbed.check_condition(&condition, WAIT_INTERVAL).await?;
                 timing.duration_s = get_unix_time().saturating_sub(start_unix_time).as_secs_f64();
-                timing.is_finished = result.satisfied;
+                timing.is_finished = is_step_finished(&result);
+                timing.has_shed_replicas = timing.is_finished && !result.satisfied;
                 if let Some(blocker) = result.blockers.first() {
                     let (count, volume, message) =
                         (result.remaining_count, &blocker.volume, &blocker.message);
@@ -102,7 +112,9 @@ impl StepTiming {
         loop {
             try_join_all(self.nodes.iter_mut().map(&wait_for_node)).await?;
             let result = testbed.check_condition(&condition, Duration::ZERO).await?;
-            if result.satisfied || Instant::now() >= deadline {
+            if is_step_finished(&result) {
+                return Ok(());
+            } else if Instant::now() >= deadline {
                 return testbed.ensure_satisfied(&condition, &result);
             }
         }

@@ -216,7 +216,12 @@ impl StepReport {
             format!(" Last was {node}, {cause}: {evidence}.")
         });
         let (wave, step, basis) = (self.wave, self.step.get_name(), &self.limit_basis);
-        format!("Wave {wave}, {step}: the limit is {basis}.{}", String::from_iter(last_nodes))
+        let shedding_nodes = (self.nodes.iter().filter(|timing| timing.has_shed_replicas))
+            .map(|timing| format!(" The replicas that {} had shed stayed out of sync.", timing.node));
+        format!(
+            "Wave {wave}, {step}: the limit is {basis}.{}",
+            String::from_iter(last_nodes.chain(shedding_nodes))
+        )
     }
 }
 

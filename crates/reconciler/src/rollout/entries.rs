@@ -180,8 +180,7 @@ impl Pass<'_> {
         let other_labels =
             Vec::from_iter(node.record.iter_retire_labels().filter(|label| *label != rollout.label))
                 .join(", ");
-        let is_shed = |volume: &_, member: &_| self.cluster.is_member_shed(volume, member);
-        entry.message = if !self.cluster.is_node_in_sync_except(node, is_shed) {
+        entry.message = if !self.cluster.is_node_caught_up(node) {
             if other_labels.is_empty() {
                 entry.message = gate::describe_node_fault(node).filter(|_| !node.is_undecided());
                 return;

@@ -108,9 +108,15 @@ impl Reconciler {
             }
             Condition::NodesInSync { nodes } => {
                 let waiting = self.list_waiting_nodes(nodes, |node| !cluster.is_node_in_sync(node))?;
-                let volumes =
-                    waiting.iter().flat_map(|node| &node.index.volumes).map(|id| &*cluster.volumes[id]);
-                build_result(waiting.len() as u64, explain_unhealthy(cluster, volumes))
+                let catching_up = self.list_waiting_nodes(nodes, |node| !cluster.is_node_caught_up(node))?;
+                let remaining_count = waiting.len() as u64;
+                if catching_up.is_empty() {
+                    let blockers = waiting.iter().flat_map(|node| explain_shed_replicas(cluster, node));
+                    build_result(remaining_count, blockers)
+                } else {
+                    let volumes = catching_up.iter().flat_map(|node| list_awaited_volumes(cluster, node));
+                    build_result(remaining_count, explain_unhealthy(cluster, volumes))
+                }
             }
             Condition::NodesEvacuated { nodes } => {
                 // The operator may erase the disks next, so the removals must outlast this leader.
@@ -212,6 +218,30 @@ fn explain_deletion_fences(
             cluster.join_node_names(nodes)
         ),
     }))
+}
+
+/// Returns the volumes of `node`, beginning with those whose member there has to catch up.
+fn list_awaited_volumes<'a>(cluster: &'a ClusterState, node: &'a Node) -> Vec<&'a Volume> {
+    let mut volumes = Vec::from_iter(cluster.iter_node_volumes(node));
+    volumes.sort_by_key(|volume| {
+        let member = volume.get_record().find_member(node.record.id);
+        member.is_none_or(|member| member.role.is_required() || cluster.is_member_shed(volume, member))
+    });
+    volumes
+}
+
+fn explain_shed_replicas<'a>(cluster: &'a ClusterState, node: &'a Node) -> impl Iterator<Item = Blocker> {
+    cluster.iter_node_volumes(node).filter_map(|volume| {
+        let member = volume.get_record().find_member(node.record.id)?;
+        let verdict = cluster.is_member_shed(volume, member).then(|| node.describe_shedding())??;
+        Some(Blocker {
+            volume: volume.get_record().name.clone(),
+            reason: Blocker::SHED_REASON.to_owned(),
+            message: format!(
+                "{verdict}. They catch up in steps once the node has room, and further nodes may be drained meanwhile"
+            ),
+        })
+    })
 }
 
 fn explain_unhealthy<'a>(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use voldrain_api::{HoldReason, Role};
+use voldrain_api::{Blocker, Condition, HoldReason, Role};
 use voldrain_reconciler::{Command, Config};
 use voldrain_types::control::{NodeMessage, NodeStatistics};
 use voldrain_types::health::LinkSample;
@@ -168,6 +168,30 @@ fn rollout_proceeds_beside_a_node_that_shed_before_its_restart() {
     model.start_node(first_wave[0]);
     assert_eq!(model.finish_rollout().len(), 9);
     assert!(count_shed_replicas(&model, index) > 0);
+}
+
+#[test]
+fn wait_for_a_node_names_its_shed_replicas_once_nothing_else_remains() {
+    let mut model = create_cluster(Config::default());
+    saturate_node(&mut model, 0, 2);
+    let list_blockers = |model: &Model, indexes: &[usize]| {
+        let result =
+            model.core.check_condition(&Condition::NodesInSync { nodes: get_names(indexes) }).unwrap();
+        assert!(!result.satisfied && !result.blockers.is_empty());
+        result.blockers
+    };
+    for blocker in list_blockers(&model, &[0, 1]) {
+        assert_eq!(blocker.reason, Blocker::SHED_REASON);
+        assert!(blocker.message.contains(&get_name(0)) && blocker.message.contains("cannot carry its load"));
+    }
+    model.kill_node(1);
+    model.run_for(5 * SECOND);
+    for blocker in list_blockers(&model, &[0, 1]) {
+        assert!(
+            blocker.reason != Blocker::SHED_REASON && blocker.message.contains(&get_name(1)),
+            "{blocker:?}"
+        );
+    }
 }
 
 #[test]
