@@ -73,3 +73,54 @@ way, since the real disk is then superseded.
 
 Two checksummed copies are overwritten in place. The usual write and rename needs free space, and a node must start on a full
 disk. With both copies gone the shard count follows from the directories, and the disk waits for `replace node`.
+
+## The rules of release 0.5.0
+
+### Several disks
+
+Create a directory on each disk, below its mount point and owned by the node's user, and list them in the node's file. The node
+applies a change within 2 s. Each replica goes to the least full disk that fits it.
+
+```toml
+disks = ["/mnt/a/voldrain", "/mnt/b/voldrain"]
+```
+
+`data_dir` then takes replicas only if it is listed too. A slow disk is degraded.
+Any other fault costs only that disk's replicas. A node keeps running when `data_dir` fails, but cannot start without it:
+replace it at the next restart.
+
+| Task | Command |
+|---|---|
+| See each disk's state, space and remedy | `voldrain get disks` |
+| Move its replicas away | `voldrain evacuate store-4:/mnt/b/voldrain`, or `store-4:data_dir` |
+| Give it up, so that it can be unmounted | `voldrain delete disk store-4:/mnt/b/voldrain`, then remove it from `disks` |
+| Accept an empty disk in its place | `voldrain replace disk store-4:/mnt/b/voldrain` |
+
+`delete disk` and `replace disk` exit with 3 if a write may exist only on that disk. A node finds a newly mounted disk within 2 s. Erase a restored or outdated disk before you mount it.
+
+The replicas of a failed disk are rebuilt at once, and those of a missing or hung disk after `rebuild_after`. An evacuation moves four replicas at a time, or one
+for every four nodes of the cluster. If no other node can take a replica, it is rebuilt on another disk of its own node. An evacuation does that for one
+replica at a time, and only while two other copies remain.
+
+The rest of this page is about `data_dir`. The other disks are refused for the same reasons, each by itself, and `replace node` keeps them.
+Mount them before the node first starts on an empty `data_dir`, because its default number of `shards` depends on them.
+
+### How a disk is recognized
+
+At each start a node adds a random token to `identity.json` and its copy, and the controller commits that token, so an earlier copy of the disk is refused. A disk in use does the same when a copy of it appears. A process at another address waits up to 3 s for the recorded one.
+
+### Images of a running node
+
+A block-level image of a running node, or its files restored at the same address, has the current token. It is admitted if it first
+connects while the original is offline, and is then recognized by its log. Each store's position is kept by:
+
+| Keeper | Age of the position |
+|---|---|
+| The leader | 0.2 s |
+| Three other nodes, in memory | 0.4 s |
+| The control store | 0.2 s more than its write interval, which is 0.5 s, or 10 ms for each node of a larger cluster |
+
+A store that opens behind its position logs the event `disk-fault`. Its replicas catch up from others, and a volume without another replica waits.
+
+To end that wait, start the node on its latest disk, and run `replace node` or `replace disk`. The command asks for `--accept-data-loss` if a volume has served
+from the image alone. After an election it asks for replicated volumes too. If the latest disk is gone, recover each volume.

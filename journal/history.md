@@ -26,3 +26,21 @@ The cause of a wait can change for 2 s, when a node reports that it did not run.
 ## Queries
 
 A segment's summary has its time range and its longest wait. A ranking reads segments by that wait and stops when no other can enter the result. The first query that decodes a segment keeps the hashes of its volumes and nodes in memory, so later ones skip it. No index is stored.
+
+## The rules of release 0.5.0
+
+```sh
+voldrain top waits --volume db-1 --since 2027-01-10T02:10:00Z --until 2027-01-10T02:15:00Z
+voldrain get events db-1 --since 2027-01-10T02:00:00Z --until 2027-01-10T02:15:00Z
+```
+
+`top waits` lists requests of 100 ms or more, longest first, with what each waited for. `get events` shows the drains, moves and failures around them. A time is in UTC, or is a duration before now, such as `8h`.
+
+The control store keeps both for eight days, compressed, so they outlast a change of leader and are in the store's backups.
+
+| | Bound | Beyond the bound | A leader's crash loses |
+|---|---|---|---|
+| Events | 16 MiB, about 370,000 switchovers | The oldest are deleted | Nothing |
+| Waits | 786,432, about 9 MiB | The busiest times keep only their longest waits, one for each volume first | The last 5 s, and what a flood has left unsaved |
+
+The leader saves up to 2,048 waits every 2 s, the longest first, and one a minute for a volume at its rate limit. A volume's waits end with its deletion. The last 20,000 events stay whatever their age, as do 4,096 each of operators' actions on volumes, their other actions, and nodes' events.

@@ -336,3 +336,18 @@ which the unmodified build passed. The table gives the first violation, and the 
 | Read confirmation | A deposed target served, 14 | A deposed target served, 10 | Stale read, 1 |
 | Distrust of a restarted replica | A lone restarted replica served, 63 | Stale read, 64 | A volume stalled after an old disk returned, 13 |
 | Epoch fencing | A deposed target served, 14 | A deposed target served, 10 | A deposed target served, 1 |
+
+## The campaigns up to release 0.5.0
+
+These campaigns found no lost write and no stale read. All but those of 0.4.0 and 0.5.0 ran on pre-release builds of 0.3.0, and missed the bugs that [0.4.0 fixes](../CHANGELOG.md). [The journal](independent-check.md) has each run.
+
+| Campaign | Extent |
+|---|---|
+| Later pre-release builds of 0.5.0, with [demotion](adversarial-tests-0.5.0.md#the-first-promise-with-demotion) and in two runs [with snapshots too](adversarial-tests-0.5.0.md#the-audit-with-all-features) | 124 faults and 19 million requests in four runs, three of them upgrades from 0.4.0, without a violation. A directed run found a snapshot that lost a block to one faulty disk, which is fixed |
+| Pre-release builds of 0.5.0, one for each [change of a protocol or a format](adversarial-tests-0.5.0.md), on four shared cores | 321 faults and 63 million requests in 26 runs, with demotion, snapshots, clones, reverts and upgrades from 0.4.0. One run found a snapshot that stayed corrupt, which is fixed. Two pauses under overload exceeded 5 s |
+| Two pre-release builds of 0.4.0, on one overloaded machine, data in memory | 781 faults of all 46 kinds, all 26 procedures, 96 million requests, and rolling upgrades from 0.2.0 and 0.3.0. The later build had 215 faults. [12 of these 22 runs ended early](independent-check.md#040): six on outdated or wrong expectations of the check, and six on its 90 s limit for a recovery. A further run found a host that counts as its own clone |
+| A later pre-release build of 0.4.0, for 10 minutes | 85 faults of 41 kinds, 11 procedures and 11.6 million requests, without a violation |
+| Simulator, pre-release builds of 0.4.0 | [14,950 fresh seeds](simulator.md#fresh-seeds-for-040) in nine modes, of which two failed without a loss |
+| Simulator | [A million seeds](simulator.md#campaigns-on-many-machines) over six pre-release commits. In the last 277,000, none lost a write or gave a wrong block. The last build passed 9,000 more |
+| Clusters on one machine, data in memory | 10,614 faults, 742 of them on the last build |
+| Six virtual machines with ext4 | 255 power losses, 74 of them without a final comparison. The last build had 28, and 6.0 million checked requests |

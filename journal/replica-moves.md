@@ -53,3 +53,37 @@ its rollout, so it has no report.
 Balancing planned nothing, silently, when volumes were larger than an overcommitted disk's free space. The controller does not know a
 replica's written bytes, and reporting them would add to every report. It now bounds them by what the source's whole disk uses, which
 is enough until disks are half full, and the command names the nodes that it passed over.
+
+## The rules of release 0.5.0
+
+### Placement and capacity
+
+| Task | Command |
+|---|---|
+| See used, allocated and placeable bytes | `voldrain get capacity` |
+| Move one replica | `voldrain move-replica db --from node-2 [--to node-7]` |
+| Change the replica count. Lowering it to 1 first compares and repairs the replicas | `voldrain set volume db --replicas 3` |
+| Give new nodes their share | `voldrain rebalance --replicas [--dry-run]` |
+| Stop or continue background work | `voldrain background pause`, `resume` or `status` |
+
+A new replica goes to a failure domain and an upgrade group that its volume does not use, and there to one of the least full disks. All rebuilds of a lost node start at once.
+With more than 32 nodes, a node takes more than two of them only if the others have as many. A move
+adds the new replica, catches it up and only then deletes the old one, also across a change of leader. A volume that
+grows beyond a node's free capacity is moved first. Such a growth reserves nothing, so it can wait for capacity; `grow` to the
+current size cancels it.
+
+### Background work
+
+| Work | Runs | Result |
+|---|---|---|
+| Failure-domain repair | By itself, when another domain has space. Meanwhile the volume is `healthy`, and `status` names it | No two replicas share a domain |
+| Upgrade-group repair | By itself, while no rollout is running. `background status` counts the volumes, and `rebalance --replicas --dry-run` lists the moves | No two replicas share a group |
+| Balancing | After `rebalance --replicas` | Each node is within 2% of the mean allocation, or no move helps. It waits for a node that becomes unschedulable meanwhile, unless you repeat the command |
+| Verification | For each volume once in `verify_interval` | A volume whose replicas differ is `degraded`. Its target moves only after a failure, so it blocks a drain of that node |
+
+Background work yields to hosts. While they use a disk, it gets only what other copies leave of that disk's budget, unless
+`move_bandwidth` sets another rate for moves. A node takes part in at most four moves at a time, and nothing starts while a rollout
+has retired a node. Benchmarks has the cost.
+
+Urgent work runs faster. A move that a drain, an evacuation or a resize waits for is limited only by `move_bandwidth`. A move whose volume has lost a
+replica runs at the pace of a catch-up, and so does a verification that is half an interval late.

@@ -103,3 +103,5 @@ A lease counts on `CLOCK_BOOTTIME`, which includes a suspension, but not a pause
 The leader waives all leases while half of the nodes are offline or retiring. An outage of the control
 plane therefore stalls such a volume only if at most half of the nodes run, and the last leader had not found the others offline or retiring.
 A leader that a standby may have replaced repeats no waiver, so its nodes get no heartbeat and also try the other controllers.
+
+The code calls a diverged replica *forked* if a comparison of lineages has shown the divergence, and the volume's record does not.
