@@ -1,19 +1,19 @@
 # Journal
 
-Each entry records one design decision: the problem, every option with its numbers, what failed, and the wrong guesses. An entry describes the code of its time, and [the manual](../README.md#documentation) describes today's. A superseded entry stays for its measurements. [bugs/](bugs/) has one note for each bug, with its cause and the rule that fixed it.
+Each entry records one design decision: the problem, every option with its numbers, what failed, and the wrong guesses. An entry describes the code of its time, and [the manual](../README.md#documentation) describes today's. A superseded entry stays for its measurements. The sections on the rules of release 0.5.0 have the thresholds and special cases that the manual leaves out. [bugs/](bugs/) has one note for each bug, with its cause and the rule that fixed it.
 
 ## The patch cycle and its measurements
 
 - [The main job, and what ten reboots do](main-job-and-scale.md)
 - [The baseline commit](baseline.md)
 - [Where the time goes at full size: release 0.4.0](full-size-0.4.0.md)
-- [What bounds the patch cycle](patch-cycle-at-scale.md)
+- [What bounds the patch cycle](patch-cycle-at-scale.md) (its figures are superseded by [full-size-0.4.0.md](full-size-0.4.0.md))
 - [The patch cycle of release 0.1.0, on small volumes in memory](patch-cycle-in-memory.md) (superseded by [full-size-0.4.0.md](full-size-0.4.0.md))
 - [The patch cycle of 0.3.0 on noisy machines](noisy-machines.md) (superseded by [full-size-0.4.0.md](full-size-0.4.0.md))
 - [Measuring on data that is not cached](uncached-benchmarks.md)
 - [Work that the whole fleet does at once](synchronized-bursts.md)
 - [Measuring partial failures on one machine](fault-benchmark.md)
-- [Measurements of the data path in releases 0.1.0 and 0.2.0](data-path-measurements.md)
+- [Measurements of the data path in releases 0.1.0 and 0.2.0](data-path-measurements.md) (superseded by [engine-goals.md](engine-goals.md))
 - [Benchmarks of earlier builds](earlier-benchmarks.md)
 - [A benchmark for 300 machines](fleet-benchmark.md)
 - [Congestion and demotion on noisy machines](congestion-pilot.md)
@@ -26,7 +26,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Replication invariants: what the first draft got wrong](replication-invariants.md)
 - [Starting an epoch in one sync](activation.md)
 - [Catch-up by block stamps, pulled by the receiver](block-stamps.md)
-- [Read confirmation against a read lease](read-lease.md)
+- [Read confirmation against a read lease](read-lease.md) (the lease was removed in 0.2.0)
 - [Volume histories](volume-histories.md)
 - [A copy's log record names how far its source had come](copy-sources.md)
 - [A copy whose source has a corrupt block](corrupt-source.md)
@@ -86,7 +86,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Reads check for failed writeback](writeback-errors.md) (superseded by [disk-io.md](disk-io.md))
 - [Disk identity](disk-identity.md)
 - [Several disks a node](several-disks.md)
-- [A budget that follows the hosts' p99](copy-budget.md)
+- [A budget that follows the hosts' p99](copy-budget.md) (its figures are superseded by [copy-rates.md](copy-rates.md))
 - [Snapshots in the engine: one sparse map for each](snapshot-maps.md)
 - [Which thread submits disk I/O](disk-submission.md)
 - [Memory and metadata follow the stored data](map-memory.md)

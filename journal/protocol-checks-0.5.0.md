@@ -1,6 +1,6 @@
 # Checks of the protocol changes of 0.5.0 on real processes
 
-A reviewer who wrote none of the three changes read their code, and then ran them under
+A model that wrote none of the three changes read their code, and then ran them under
 [`voldrain-audit`](../crates/audit/README.md), which checks every read. The changes are serving during a restore, demotion with
 standing deltas, and snapshots. **No read was stale or corrupt, no acknowledged write was lost, and no daemon panicked.** Reading
 found one bug, in `ok-to-stop`.

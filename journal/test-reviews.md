@@ -1,6 +1,6 @@
 # Reviews of changed tests
 
-A reviewer who did not write the changes compared each test with its version at bfadbf9.
+A model that did not write the changes compared each test with its version at bfadbf9.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -11,7 +11,7 @@ A reviewer who did not write the changes compared each test with its version at 
 
 ## Second review
 
-Another reviewer, who wrote none of the product, read these changes at 8f04622.
+Another model, which wrote none of the product, read these changes at 8f04622.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -33,7 +33,7 @@ Another reviewer, who wrote none of the product, read these changes at 8f04622.
 | The independent check's roles | `read-only` may call `/v1/rollout-plan` | As strict: it is a query, and the cluster must stay unchanged. The check lacked the roles `maintenance` and `volumes`, and now has them |
 | The independent check's `accept` | It accepts a hold for the reason `pause` | As strict on P4, which it measures at its own hosts. It would not notice a hold for a pause that never happened |
 
-The same reviewer read these later commits.
+The same model read these later commits.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -60,7 +60,7 @@ The same reviewer read these later commits.
 
 ## Third review
 
-A third reviewer, who wrote neither the product nor these changes, read the independent check's own changes at d95878d. The check may
+A third model, which wrote neither the product nor these changes, read the independent check's own changes at d95878d. The check may
 make no exception for the product, and no repair beyond the documented commands.
 
 | Change | Verdict | Now |
@@ -72,7 +72,7 @@ make no exception for the product, and no repair beyond the documented commands.
 | A rollout that failed with the word "disk" was run again | The command is documented, but it also excused a rollout without faults | Only if the message names a node whose disk the check has erased, restored or unmounted in that episode. Any other failure ends the run |
 | libfaketime no longer alters `stat` | No exception: a clock that jumps does not change the times that files already have | Kept |
 
-The reviewer removed two more allowances. A node could exit while its disk failed, although the manual says that it keeps running. It may now
+The model removed two more allowances. A node could exit while its disk failed, although the manual says that it keeps running. It may now
 exit only if it had not yet started. And a recovered cluster could still have a disk in the state `lost`.
 
 | Commit | Change | Verdict |
@@ -86,7 +86,7 @@ exit only if it had not yet started. And a recovered cluster could still have a 
 
 ## Fourth review
 
-A fourth reviewer, who wrote none of these changes, read the tests' changes from d95878d to 24dc1bd, and ran nothing.
+A fourth model, which wrote none of these changes, read the tests' changes from d95878d to 24dc1bd, and ran nothing.
 
 | Commit | Change | Verdict |
 |---|---|---|
@@ -346,7 +346,7 @@ a deposed leader of an older release, a second hole in a log, a lost creation wi
 
 ## Review for 0.5.0
 
-A reviewer who wrote none of these changes compared the tests, the simulator's monitor, the audit and `.ci/run` at ed92af1b with 9608ca85.
+A model that wrote none of these changes compared the tests, the simulator's monitor, the audit and `.ci/run` at ed92af1b with 9608ca85.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|
@@ -361,7 +361,7 @@ A reviewer who wrote none of these changes compared the tests, the simulator's m
 | 4d95bbfe | Two `growth_is_withheld_until_the_lease_*`, `volume_grows_while_the_leader_*`, the guest's `node_that_has_missed_a_growth_*` | The growth waits for an absent node | Stricter on sizes, and **looser on availability**, which is a known issue |
 | 4d95bbfe | Two `standby_whose_*` | They pass, with another input | They pass on the old code too, and so prove no fix. `no_node_may_report_the_former_size_*` does |
 | 4d95bbfe | `apply_is_idempotent_and_only_grows`, `growth_is_withheld_while_the_target_lacks_it_*` | They wait until the growth is decided | As strict from then on. Before it, `apply` of the former size is not asserted |
-| 0354dbf3 | The audit's `change_volume` | Beside an absent replica it expects a pending growth, and detaches | Stricter on sizes, with the same cost. **It failed wrongly** on seed 5, where `rebuild_after` is 3 s: the growth also waits for a former member, which the volume no longer lists. The reviewer made it decide from the members before their nodes stop, and that seed passes |
+| 0354dbf3 | The audit's `change_volume` | Beside an absent replica it expects a pending growth, and detaches | Stricter on sizes, with the same cost. **It failed wrongly** on seed 5, where `rebuild_after` is 3 s: the growth also waits for a former member, which the volume no longer lists. The model made it decide from the members before their nodes stop, and that seed passes |
 | 0ff06444 | Three tests of the exit code 255, and `reboot_by_somebody_else_*` | The node returns with another kernel release, and the expected failure passes | Stricter: the former input is now asserted to be refused |
 | e8c3e49f | Two tests of the report | Their input includes the silence | As strict: the expected values are the same, and `pauses.rs` tests the addition |
 | 06823ac4, dbe12222 | `complete_replica_serves_beside_two_erased_disks_*` | It passes, with copies dropped for 10 of its 40 s | Stricter |
