@@ -69,7 +69,9 @@ start_control_plane() {
     local flags=(--kubeconfig "$KUBECONFIG" --secure-port 0 --leader-elect=false --kube-api-qps 200 --kube-api-burst 400)
     kube-controller-manager "${flags[@]}" --service-account-private-key-file "$RIG/api.key" \
         --root-ca-file "$RIG/share/api.crt" --flex-volume-plugin-dir "$RIG/flex" >"$RIG/controller-manager.log" 2>&1 &
-    kube-scheduler "${flags[@]}" >"$RIG/scheduler.log" 2>&1 &
+    # The scheduler can retry a pod before its own cache shows the bound claim (kubernetes/kubernetes#93552). The next
+    # attempt then waits for this duration, whose default of 5 minutes equals the timeout of wait_until.
+    kube-scheduler "${flags[@]}" --pod-max-in-unschedulable-pods-duration 5s >"$RIG/scheduler.log" 2>&1 &
     if has_etcd; then
         # The lifetimes of records are those of kubeadm.
         printf '%s\n' 'cluster.local {' "bind $API_ADDRESS" 'cache 30' 'kubernetes {' "kubeconfig $KUBECONFIG" 'ttl 30' '}' '}' >"$RIG/Corefile"
@@ -130,11 +132,11 @@ start_guest() {
     fi
     ip tuntap add "$name" mode tap
     ip link set "$name" master bridge0 up
-    (cd "$GUEST_IMAGE" && exec ./run-qemu -m 2048 -serial "file:$RIG/$name.log" -kernel vmlinuz-6.12 -initrd initramfs-6.12 \
-        -append "console=ttyS0 loglevel=3 panic=-1 mitigations=off tsc=reliable no_timer_check NODE_NAME=$name NODE_ADDRESS=192.0.2.${HOST_NUMBERS[$name]}" \
+    "$REPOSITORY/crates/voldrain/tests/guest/run-qemu" "$GUEST_IMAGE" 6.12 "NODE_NAME=$name NODE_ADDRESS=192.0.2.${HOST_NUMBERS[$name]}" \
+        -m 2048 -serial "file:$RIG/$name.log" \
         -drive "file=$RIG/guest.img,format=raw,if=virtio,snapshot=on" \
         -virtfs "local,mount_tag=share,security_model=none,path=$RIG/share" \
         -device "virtio-net-pci,netdev=outer,romfile=,event_idx=off,mac=$(format_mac_address "$name")" \
-        -netdev "tap,id=outer,ifname=$name,script=no,downscript=no") >"$RIG/$name-qemu.log" 2>&1 &
+        -netdev "tap,id=outer,ifname=$name,script=no,downscript=no" >"$RIG/$name-qemu.log" 2>&1 &
     MACHINE_PIDS[$name]=$!
 }

@@ -75,21 +75,9 @@ impl Guest {
         let format_export = |tag: &str, path: &Path| {
             format!("local,mount_tag={tag},security_model=none,path={}", path.display())
         };
-        let mut qemu = Command::new(image.join("run-qemu"))
-            .current_dir(image)
-            .args(["-m", "1024"])
-            .args([
-                "-serial",
-                "stdio",
-                "-kernel",
-                &format!("vmlinuz-{version}"),
-                "-initrd",
-                &format!("initramfs-{version}"),
-            ])
-            .args([
-                "-append",
-                "console=ttyS0 loglevel=3 panic=-1 mitigations=off tsc=reliable no_timer_check",
-            ])
+        let mut qemu = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guest/run-qemu"))
+            .arg(image)
+            .args([version, "", "-m", "1024", "-serial", "stdio"])
             .args(["-virtfs", &format_export("share", share.path())])
             .args([
                 "-virtfs",
