@@ -31,10 +31,11 @@ const PEERS_PER_FAILED_PEER: usize = 10;
 /// They must also be this many times those of the median node.
 const OUTLIER_FACTOR: usize = 2;
 
-/// Returns what the delays at the `ends` of a link add to each time that it has to recover.
+/// Returns what the delays and stalls at the `ends` of a link add to each time that it has to recover.
 pub(crate) fn get_grace_extension(cluster: &ClusterState, ends: [NodeId; 2]) -> Duration {
     let grace = cluster.network.extend_timeout(cluster.now, &ends, ONLINE_MEMBER_GRACE);
-    grace.min(MAX_MEMBER_GRACE) - ONLINE_MEMBER_GRACE
+    grace.max(cluster.network.get_stall_tolerance(cluster.now, &ends)).min(MAX_MEMBER_GRACE)
+        - ONLINE_MEMBER_GRACE
 }
 
 struct FailedLink {

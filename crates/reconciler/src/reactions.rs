@@ -34,7 +34,8 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Updates what the rule compares with, from the present fleet.
 pub fn update_fleet_limits(cluster: &mut ClusterState) {
     let (now, nodes) = (cluster.now, &cluster.nodes);
-    cluster.network.update_fleet(now, |id| nodes.contains_key(&id));
+    let has_verdict = |id| nodes[&id].is_shedding() || nodes[&id].is_degraded();
+    cluster.network.update_fleet(now, |id| nodes.contains_key(&id), has_verdict);
     let replica_count: usize = nodes.values().map(|node| node.index.volumes.len()).sum();
     let count_per_fault = REACTIONS_PER_REPLICA * replica_count / nodes.len().max(1);
     let reaction_count = (count_per_fault * nodes.len().div_ceil(NODES_PER_FAULT)).max(MIN_REACTION_COUNT);

@@ -11,6 +11,8 @@ use voldrain_types::{NodeId, PeakDelay, RecentDelay, Timestamp, find_common_valu
 
 /// A timeout is at least this multiple of the delay.
 const TIMEOUT_FACTOR: u32 = 8;
+/// A silence is a failure only if it lasts this multiple of the stalls that have ended.
+const STALL_FACTOR: u32 = 3;
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// A node counts as congested for this long after a volume has waited for its egress window.
 const CONGESTION_DURATION: Duration = Duration::from_secs(3);
@@ -24,6 +26,8 @@ struct NodeConditions {
     /// Between the node and many of its peers.
     round_trip: RecentDelay,
     heartbeat_lateness: RecentDelay,
+    /// The same lateness with a longer memory, because stalls recur after minutes.
+    stall: PeakDelay,
     scheduling_delay: PeakDelay<1>,
     disk_request_age: PeakDelay<1>,
     congested_until: Timestamp,
@@ -34,6 +38,9 @@ struct NodeConditions {
 pub(crate) struct NetworkConditions {
     nodes: FxHashMap<NodeId, NodeConditions>,
     common_delay: RecentDelay,
+    /// The second longest of the nodes' stalls. In a large fleet, each long stall is on another node, so a tenth of
+    /// the nodes never share one. A single faulty node does not raise it.
+    fleet_stall: Duration,
     /// Until then congestion is common in the fleet.
     fleet_congested_until: Timestamp,
     /// Until then most nodes are short of CPU.
@@ -57,12 +64,24 @@ impl NetworkConditions {
     }
 
     pub fn record_heartbeat_lateness(&mut self, now: Timestamp, id: NodeId, lateness: Duration) {
-        self.nodes.entry(id).or_default().heartbeat_lateness.record_delay(now, lateness);
+        let node = self.nodes.entry(id).or_default();
+        node.heartbeat_lateness.record_delay(now, lateness);
+        node.stall.record_delay(now, lateness);
     }
 
-    /// Compares the nodes for which `is_known` holds, and forgets the others.
-    pub fn update_fleet(&mut self, now: Timestamp, is_known: impl Fn(NodeId) -> bool) {
+    /// Compares the nodes for which `is_known` holds, and forgets the others. The stalls of a node that `has_verdict`
+    /// say nothing about the rest.
+    pub fn update_fleet(
+        &mut self,
+        now: Timestamp,
+        is_known: impl Fn(NodeId) -> bool,
+        has_verdict: impl Fn(NodeId) -> bool,
+    ) {
         self.nodes.retain(|id, _| is_known(*id));
+        let typical_nodes = self.nodes.iter().filter(|(id, _)| !has_verdict(**id));
+        let mut stalls = Vec::from_iter(typical_nodes.map(|(_, node)| node.stall.get_delay(now)));
+        stalls.sort_unstable();
+        self.fleet_stall = stalls.iter().rev().nth(1).copied().unwrap_or_default();
         let get_delay = |node: &NodeConditions| {
             node.round_trip.get_delay(now).max(node.heartbeat_lateness.get_delay(now))
         };
@@ -83,6 +102,17 @@ impl NetworkConditions {
     /// Returns `timeout`, or a longer one if messages of `nodes` are that slow.
     pub fn extend_timeout(&self, now: Timestamp, nodes: &[NodeId], timeout: Duration) -> Duration {
         timeout.max(self.get_delay(now, nodes) * TIMEOUT_FACTOR)
+    }
+
+    /// Returns how long a stall of one of `nodes` may last, given their own stalls and the fleet's.
+    pub fn get_stall_tolerance(&self, now: Timestamp, nodes: &[NodeId]) -> Duration {
+        let stalls = nodes.iter().filter_map(|id| Some(self.nodes.get(id)?.stall.get_delay(now)));
+        stalls.fold(self.fleet_stall, Duration::max).max(self.get_delay(now, nodes)) * STALL_FACTOR
+    }
+
+    /// Returns how long a stall may last, given those that are common in the fleet.
+    pub fn get_common_stall_tolerance(&self, now: Timestamp) -> Duration {
+        find_common_value(self.nodes.values().map(|node| node.stall.get_delay(now))) * STALL_FACTOR
     }
 
     pub fn is_node_congested(&self, now: Timestamp, id: NodeId) -> bool {

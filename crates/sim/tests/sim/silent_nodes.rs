@@ -89,3 +89,37 @@ fn noisy_network_gets_slower_detection_and_no_failover() {
         world.check_no_error_within(seconds(2))
     });
 }
+
+/// Has the first `stalled_count` idle nodes of 40 stall for 250 ms, one after the other, and then lets 20 s pass.
+fn check_large_fleet_after_stalls(stalled_count: usize, script: impl Fn(&mut World) -> Outcome) {
+    check_fleet(40, |world| {
+        for node in 20..20 + stalled_count {
+            send_requests(world, 1, |world, step| world.set_machine_stalled(node, step < 25))?;
+        }
+        world.run_for(seconds(20))?;
+        world.take_max_latency();
+        script(world)
+    });
+}
+
+#[test]
+fn stalls_of_two_nodes_in_a_large_fleet_keep_a_longer_stall_of_a_third_from_causing_a_failover() {
+    check_large_fleet_after_stalls(2, |world| {
+        run_with_silences(world, 4, |node, step| node == 2 && step < 43)?;
+        world.check_no_failure_handling()?;
+        world.cut_power(5);
+        send_requests(world, 3, |_, _| {})?;
+        world.wait_for_idle_hosts()?;
+        world.check_no_error_within(seconds(1))
+    });
+}
+
+#[test]
+fn stall_of_one_node_does_not_delay_the_detection_of_a_power_loss() {
+    check_large_fleet_after_stalls(1, |world| {
+        world.cut_power(2);
+        send_requests(world, 3, |_, _| {})?;
+        world.wait_for_idle_hosts()?;
+        world.check_no_error_within(MILLISECOND * 400)
+    });
+}
