@@ -13,6 +13,8 @@ use voldrain_types::{NodeId, PeakDelay, RecentDelay, Timestamp, find_common_valu
 const TIMEOUT_FACTOR: u32 = 8;
 /// A silence is a failure only if it lasts this multiple of the stalls that have ended.
 const STALL_FACTOR: u32 = 3;
+/// Its multiple is the default `heartbeat_timeout`, so past stalls never delay a verdict for longer than that.
+const MAX_STALL: Duration = Duration::from_millis(500);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// A node counts as congested for this long after a volume has waited for its egress window.
 const CONGESTION_DURATION: Duration = Duration::from_secs(3);
@@ -107,7 +109,8 @@ impl NetworkConditions {
     /// Returns how long a stall of one of `nodes` may last, given their own stalls and the fleet's.
     pub fn get_stall_tolerance(&self, now: Timestamp, nodes: &[NodeId]) -> Duration {
         let stalls = nodes.iter().filter_map(|id| Some(self.nodes.get(id)?.stall.get_delay(now)));
-        stalls.fold(self.fleet_stall, Duration::max).max(self.get_delay(now, nodes)) * STALL_FACTOR
+        stalls.fold(self.fleet_stall, Duration::max).min(MAX_STALL).max(self.get_delay(now, nodes))
+            * STALL_FACTOR
     }
 
     /// Returns how long a stall may last, given those that are common in the fleet.
