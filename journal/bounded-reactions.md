@@ -59,11 +59,12 @@ serving, or whose required member has been unreachable for 2 s, does not wait fo
 
 The times on this page are those of a quiet network. Only replies and heartbeats that have arrived extend them, so a dead node extends none.
 A **peak** is the longest recent round trip, halved every 5 s. It counts for all peers or nodes if a tenth of them, and at least two, have had it.
+A **stall** is the longest recent delay of a node's heartbeat, halved every 2 minutes. The fleet's second longest counts for all nodes, without those that are degraded or shed load.
 
 | Where | Timeouts | Rule |
 |---|---|---|
 | Node | Member, link, and the hold limit of a volume | Longer by 4 times the peak, and by at most 8 s |
 | Node | A silent link | At least 3 times the peak |
 | Controller | `heartbeat_timeout`, and the time that a failed link has to recover | At least 8 times the peak of the nodes' round trips or of late heartbeats, up to 8 s and 2.5 s |
-| Controller | A heartbeat beside closed links | At least 3 times that peak |
+| Controller | A heartbeat beside closed links, that of a stalled target, and the time that a failed link has to recover | At least 3 times that peak. Also 3 times the stall, up to 1.5 s |
 | Controller | A host's report of a silent node | While the node or the fleet is congested, or most nodes are short of CPU, the host must repeat it for 1.5 s |

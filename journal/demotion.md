@@ -361,7 +361,7 @@ When a node's heartbeat is 300 ms overdue, its targets fail over. Its replicas s
 That applies to a volume whose other replicas are all in sync, and whose hosts have a path to one of them on a node that is not cordoned. Any other volume waits for `heartbeat_timeout`.
 
 The rule is for a single stall in a quiet cluster. It does not apply while a second node is silent, while the node or the fleet is congested, or while most nodes are short of CPU, or for `election_grace` after an election or a pause of the leader.
-The time is at least three times the node's recent worst heartbeat delay, and follows the network like `heartbeat_timeout`.
+The time is at least three times the [recent stalls](bounded-reactions.md#timeouts-follow-the-network) of the node and the fleet, and follows the network like `heartbeat_timeout`.
 
 ### A node that stalls repeatedly
 

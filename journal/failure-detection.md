@@ -38,7 +38,7 @@ Nodes send a heartbeat every 100 ms. An offline node's targets fail over and its
 | Observation | Offline |
 |---|---|
 | Its stream closes | At once if a target has lost it too; after 50 ms if no target has a link to it |
-| Two nodes have closed their links to it | Once a heartbeat is 75 ms late, or three times its recent worst |
+| Two nodes have closed their links to it | Once a heartbeat is 75 ms late, or later if [recent stalls](bounded-reactions.md#timeouts-follow-the-network) explain that |
 | No heartbeat | After `heartbeat_timeout`, less any pause of the controller |
 | Over a third of the nodes are out of contact | With a target's confirmation, or after `mass_loss_timeout` |
 | The leader is new | Only with a target's confirmation, for `election_grace` |
