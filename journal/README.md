@@ -17,7 +17,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Benchmarks of earlier builds](earlier-benchmarks.md)
 - [A benchmark for 300 machines](fleet-benchmark.md)
 - [Congestion and demotion on noisy machines](congestion-pilot.md)
-- [Where the time goes at full size: the first run of 0.5.0](full-size-first-run.md)
+- [Where the time goes at full size: the first run of 0.5.0](full-size-first-run.md) (superseded by [full-size-second-run.md](full-size-second-run.md))
 - [Where the time goes at full size: the second run of 0.5.0](full-size-second-run.md)
 - [Slow machines in a fleet of 60](slow-machine-pilots.md)
 
