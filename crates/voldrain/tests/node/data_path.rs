@@ -4,15 +4,17 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use rand::{RngCore, SeedableRng};
 use rustix::process::Signal;
 use tempfile::{TempDir, tempdir};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use uuid::Uuid;
 use voldrain_client::{Host, HostConfig, Volume};
 use voldrain_nvme::codec::{
-    ANY_CONTROLLER_ID, Command, ConnectData, DISCOVERY_NQN, DataTransfer, Operation, Pdu, TransmitQueue,
+    ANY_CONTROLLER_ID, Command, Completion, ConnectData, DISCOVERY_NQN, DataTransfer, Decoder, Operation,
+    Pdu, Sender, Status, TransmitQueue, property,
 };
 use voldrain_transport::{CertificateAuthority, Credentials, Identity, TlsFiles};
 use voldrain_types::control::{Assignment, ControllerMessage, HostEntry, Update};
@@ -21,6 +23,7 @@ use voldrain_types::*;
 use crate::harness::{CLUSTER, NodeProcess, NodeStream, ScriptedController, run_with_timeout};
 
 const HOST_NQN: &str = "nqn.2027-01.example:host";
+const SUBSYSTEM_NQN: &str = "nqn.2027-01.example:subsystem";
 const VOLUME_BYTES: u64 = 16 << 20;
 const VALIDITY: Duration = Duration::from_secs(3600);
 
@@ -103,7 +106,7 @@ impl ScriptedCluster {
                 HostEntry {
                     id: HostId(6),
                     host_nqn: HOST_NQN.into(),
-                    subsystem_nqn: "nqn.2027-01.example:subsystem".into(),
+                    subsystem_nqn: SUBSYSTEM_NQN.into(),
                     secret: None,
                     secret_revision: Default::default(),
                     admission: Default::default(),
@@ -154,11 +157,24 @@ impl ScriptedCluster {
     async fn move_target(&mut self, index: usize) {
         self.send_record(Some(index)).await;
         self.streams[index].wait_for_report(|report| !report.prepared_volumes.is_empty()).await;
+        self.start_epoch(index).await;
+    }
+
+    async fn start_epoch(&mut self, index: usize) {
         let record = &mut self.record;
         (record.epoch, record.handoff_node) = (record.epoch.next(), Some(record.target_node));
         (record.target_node, record.target_run) = (NodeId(index as u32), self.streams[index].hello.run);
         self.send_record(None).await;
         self.wait_until_serving().await;
+    }
+
+    /// Returns a time before the node has got the permission to stop.
+    async fn stop_first_node(&mut self) -> Instant {
+        self.nodes[0].send_signal(Signal::TERM);
+        self.streams[0].wait_for_shutdown_request().await;
+        let permitted_at = Instant::now();
+        self.streams[0].send_message(ControllerMessage::ShutdownPermitted).await;
+        permitted_at
     }
 
     async fn open_volume(&self) -> (Host, Volume) {
@@ -167,6 +183,59 @@ impl ScriptedCluster {
         let volume = run_with_timeout(host.open_volume(1)).await.unwrap();
         run_with_timeout(host.wait_until_connected()).await.unwrap();
         (host, volume)
+    }
+}
+
+/// One queue of a host that never reads its ANA log.
+struct RawQueue {
+    socket: TcpStream,
+    decoder: Decoder,
+    input: BytesMut,
+}
+
+impl RawQueue {
+    /// Opens an I/O queue of `controller_id`, or else an admin queue. Also returns the controller's identifier.
+    async fn connect(stream: &NodeStream, subsystem_nqn: &str, controller_id: Option<u16>) -> (Self, u16) {
+        let mut socket = TcpStream::connect(stream.hello.nvme_endpoint.to_string()).await.unwrap();
+        let mut output = TransmitQueue::default();
+        output.push(Pdu::InitializeRequest(Default::default()));
+        socket.write_all_buf(&mut output).await.unwrap();
+        let mut queue =
+            Self { socket, decoder: Decoder::new(Sender::Controller, 4096), input: BytesMut::new() };
+        let connect = Operation::Connect {
+            queue_id: controller_id.is_some().into(),
+            queue_size: 32,
+            disable_flow_control: false,
+            keep_alive_timeout_ms: 0,
+        };
+        let data = ConnectData {
+            controller_id: controller_id.unwrap_or(ANY_CONTROLLER_ID),
+            host_nqn: HOST_NQN.into(),
+            subsystem_nqn: subsystem_nqn.into(),
+            ..Default::default()
+        };
+        let completion = queue.execute_command(connect, DataTransfer::InCapsule(1024), &data.encode()).await;
+        assert_eq!(completion.status, Status::SUCCESS);
+        (queue, completion.result as u16)
+    }
+
+    async fn execute_command(
+        &mut self,
+        operation: Operation,
+        transfer: DataTransfer,
+        data: &[u8],
+    ) -> Completion {
+        let mut output = TransmitQueue::default();
+        output
+            .push(Pdu::Command { command: Command::new(0, operation, transfer), data: data.to_vec().into() });
+        self.socket.write_all_buf(&mut output).await.unwrap();
+        loop {
+            match self.decoder.decode(&mut self.input).unwrap() {
+                Some(Pdu::Response(completion)) => return completion,
+                Some(_) => {}
+                None => assert!(run_with_timeout(self.socket.read_buf(&mut self.input)).await.unwrap() > 0),
+            }
+        }
     }
 }
 
@@ -224,31 +293,36 @@ async fn node_that_stops_does_not_reset_a_host_that_is_sending() {
     let (mut cluster, _root) = start_cluster(false).await;
     // It returns once the node serves the volume.
     cluster.open_volume().await;
-    let mut socket =
-        tokio::net::TcpStream::connect(cluster.streams[0].hello.nvme_endpoint.to_string()).await.unwrap();
-    let connect = Operation::Connect {
-        queue_id: 0,
-        queue_size: 32,
-        disable_flow_control: false,
-        keep_alive_timeout_ms: 0,
-    };
-    let (host_nqn, subsystem_nqn) = (HOST_NQN.into(), DISCOVERY_NQN.into());
-    let data =
-        ConnectData { controller_id: ANY_CONTROLLER_ID, host_nqn, subsystem_nqn, ..Default::default() };
-    let mut output = TransmitQueue::default();
-    output.push(Pdu::InitializeRequest(Default::default()));
-    let command = Command::new(0, connect, DataTransfer::InCapsule(1024));
-    output.push(Pdu::Command { command, data: data.encode().to_vec().into() });
-    socket.write_all_buf(&mut output).await.unwrap();
-    // ICResp, and the response with which a shard has taken the connection.
-    run_with_timeout(socket.read_exact(&mut [0; 128 + 24])).await.unwrap();
+    let (RawQueue { mut socket, .. }, _) = RawQueue::connect(&cluster.streams[0], DISCOVERY_NQN, None).await;
 
-    cluster.nodes[0].send_signal(Signal::TERM);
-    cluster.streams[0].wait_for_shutdown_request().await;
-    let permitted_at = Instant::now();
-    cluster.streams[0].send_message(ControllerMessage::ShutdownPermitted).await;
+    let permitted_at = cluster.stop_first_node().await;
     assert_eq!(run_with_timeout(socket.read(&mut [0])).await.unwrap(), 0);
     let result = socket.write_all(&vec![0; 8 << 20]).await;
     assert!(result.is_ok() || permitted_at.elapsed() >= Duration::from_secs(1), "{result:?} within 1 s");
+    assert!(cluster.nodes[0].wait_for_exit().await.success());
+}
+
+/// Linux shuts its socket down at a FIN, which raises SIGPIPE in a thread that still sends on that path.
+#[tokio::test]
+async fn drained_node_stays_connected_for_1_s_to_a_host_that_has_not_read_its_ana_log() {
+    let (mut cluster, _root) = start_cluster(false).await;
+    let (mut admin, controller_id) = RawQueue::connect(&cluster.streams[0], SUBSYSTEM_NQN, None).await;
+    let enable =
+        Operation::SetProperty { offset: property::CONFIGURATION, value: property::CONFIGURATION_ENABLE };
+    assert_eq!(admin.execute_command(enable, DataTransfer::Transport(0), &[]).await.status, Status::SUCCESS);
+    let (mut io, _) = RawQueue::connect(&cluster.streams[0], SUBSYSTEM_NQN, Some(controller_id)).await;
+    let read = Operation::Read { nsid: 1, start_block: 0, block_count: 1 };
+    let mut wait_for_status = async |status| {
+        while io.execute_command(read, DataTransfer::Transport(4096), &[]).await.status != status {}
+    };
+    run_with_timeout(wait_for_status(Status::SUCCESS)).await;
+    cluster.start_epoch(1).await;
+    run_with_timeout(wait_for_status(Status::ANA_INACCESSIBLE)).await;
+
+    let permitted_at = cluster.stop_first_node().await;
+    assert_eq!(run_with_timeout(io.socket.read(&mut [0])).await.unwrap(), 0);
+    let delay = permitted_at.elapsed();
+    assert!(delay >= Duration::from_secs(1), "the node closed the I/O queue after {delay:?}");
+    drop((admin, io));
     assert!(cluster.nodes[0].wait_for_exit().await.success());
 }
