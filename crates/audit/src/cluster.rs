@@ -13,6 +13,8 @@ use crate::shell::run_command;
 pub const REPLICATION_PORT: u16 = 7422;
 pub const NVME_PORT: u16 = 4420;
 pub const METRICS_PORT: u16 = 7423;
+/// All nodes read it at each start. It is empty at first.
+pub const NODE_CONFIG_FILE: &str = "/dev/shm/node.toml";
 const NODE_COUNT: u8 = 6;
 
 pub struct Layout {
@@ -81,7 +83,8 @@ impl Cluster {
             let mut arguments = format!(
                 "node run --controllers {control_endpoints} --shards {shard_count} --capacity 1TiB \
                  --replication-listen {address}:{REPLICATION_PORT} --nvme-listen {address}:{NVME_PORT} \
-                 --metrics-listen {address}:{METRICS_PORT} --io-backend {io_backend} {storage_flags}"
+                 --metrics-listen {address}:{METRICS_PORT} --io-backend {io_backend} {storage_flags} \
+                 --config-file {NODE_CONFIG_FILE}"
             );
             arguments.extend(layout.move_bandwidth.iter().map(|rate| format!(" --move-bandwidth {rate}")));
             let mut node = create_daemon(format!("node-{}", number - 1), number, binary, arguments);
@@ -97,6 +100,7 @@ impl Cluster {
 
         // It holds the ext4 images, which all fail together once it is full.
         run_command(&["mount", "-t", "tmpfs", "-o", "size=80%", "tmpfs", "/dev/shm"]).await?;
+        std::fs::write(NODE_CONFIG_FILE, "")?;
         for daemon in cluster.list_daemons() {
             for disk in daemon.list_disks() {
                 disk.create().await?;

@@ -177,6 +177,24 @@ impl Load {
         api.delete(&format!("{}?force=true", devices[0].volume.get_api_path())).await
     }
 
+    /// Stops the workers of a temporary volume, and detaches it by force.
+    pub async fn detach_volume(&self, api: &Api, devices: &[Device; 2]) -> Result<()> {
+        self.stop_workers(&devices[0].volume).await?;
+        for device in devices {
+            device.host.expect_removal(device.nsid);
+            let request = json!({"host_nqn": device.host.config.host_nqn, "force": true});
+            api.post(&format!("{}/detach", device.volume.get_api_path()), request).await?;
+        }
+        Ok(())
+    }
+
+    /// Attaches a temporary volume to hosts 0 and 1 again, and returns their devices.
+    pub async fn attach_volume(&self, api: &Api, volume: &Rc<Volume>) -> Result<[Device; 2]> {
+        let path = format!("{}/attach", volume.get_api_path());
+        api.post(&path, json!({"host_nqn": get_host_nqn(0)})).await?;
+        self.build_devices(volume, &api.post(&path, json!({"host_nqn": get_host_nqn(1)})).await?)
+    }
+
     /// Adds a temporary volume to the load, and so to all checks of progress and recovery.
     pub fn start_workers(&self, devices: &[Device]) {
         devices.iter().for_each(|device| self.spawn_workers(device, 8, false, 2));

@@ -29,6 +29,10 @@ pub fn link_both_ways(side: &[u8], other_side: &[u8]) -> Vec<(u8, u8)> {
     pairs.flat_map(|(number, other)| [(number, other), (other, number)]).collect()
 }
 
+async fn run_tc(arguments: &str) -> Result<()> {
+    run_command(&Vec::from_iter(["tc"].into_iter().chain(arguments.split_whitespace()))).await
+}
+
 pub struct Network {
     table_count: Cell<u32>,
 }
@@ -81,9 +85,6 @@ impl Network {
         rate: &str,
         operation: impl Future<Output = T>,
     ) -> Result<T> {
-        let run_tc = async |arguments: &str| {
-            run_command(&Vec::from_iter(["tc"].into_iter().chain(arguments.split_whitespace()))).await
-        };
         let address = get_address(number);
         run_tc("qdisc add dev lo root handle 1: htb").await?;
         run_tc(&format!("class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 65536")).await?;
@@ -93,6 +94,37 @@ impl Network {
         ))
         .await?;
         let output = operation.await;
+        run_tc("qdisc del dev lo root").await?;
+        Ok(output)
+    }
+
+    /// Runs `operation` while each participant of `numbers` sends and receives at `rate`, through queues of
+    /// `queue_length` packets. A packet between two of them counts for its sender. It excludes `run_with_reply_limit`.
+    pub async fn run_with_bandwidth_limit<T>(
+        &self,
+        numbers: &[u8],
+        rate: &str,
+        queue_length: u32,
+        operation: impl Future<Output = T>,
+    ) -> Result<T> {
+        run_tc("qdisc add dev lo root handle 1: htb").await?;
+        let mut rules = String::new();
+        for (digit, own_field, peer_direction) in [(1, "daddr", "reply"), (2, "saddr", "original")] {
+            for &number in numbers {
+                let (class, address) = (format!("1:{digit}{number:02x}"), get_address(number));
+                run_tc(&format!("class add dev lo parent 1: classid {class} htb rate {rate} quantum 65536"))
+                    .await?;
+                run_tc(&format!("qdisc add dev lo parent {class} pfifo limit {queue_length}")).await?;
+                rules += &format!("ct mark != 0 ip {own_field} {address} meta priority set \"{class}\";");
+                rules +=
+                    &format!("ct mark {number} ct direction {peer_direction} meta priority set \"{class}\";");
+            }
+        }
+        let table =
+            format!("table ip limits {{ chain output {{ type filter hook output priority 1; {rules} }}; }}");
+        run_command(&["nft", &table]).await?;
+        let output = operation.await;
+        run_command(&["nft", "delete", "table", "ip", "limits"]).await?;
         run_tc("qdisc del dev lo root").await?;
         Ok(output)
     }

@@ -20,7 +20,7 @@ pub struct Contents(pub RefCell<Vec<Versions>>);
 impl Contents {
     /// Returns a description of the violation unless the blocks may have had all of `values` at one instant. Later
     /// calls accept only these values.
-    fn check_values(&self, values: &[u64]) -> Result<(), String> {
+    pub fn check_values(&self, values: &[u64]) -> Result<(), String> {
         let (mut common_times, mut blocks) = (0..u64::MAX, self.0.borrow_mut());
         for (index, (versions, value)) in blocks.iter_mut().zip(values).enumerate() {
             let Some((_, times)) = versions.iter().find(|version| version.0 == *value) else {

@@ -66,7 +66,7 @@ pub async fn interrupt_catch_up(
 }
 
 /// Returns when the node's metrics count catch-up bytes, or after `STEP_TIMEOUT`.
-async fn wait_for_catch_up(node: &Daemon) -> Result<()> {
+pub async fn wait_for_catch_up(node: &Daemon) -> Result<()> {
     let poll_metrics = async {
         while node.fetch_metric("voldrain_node_catch_up_bytes_total").await? == 0.0 {
             sleep(Duration::from_millis(5)).await;

@@ -1,6 +1,6 @@
 //! Faults. Each one lasts for a drawn time and is then undone, without any repair of the cluster.
 
-mod catch_up;
+pub mod catch_up;
 pub mod corruption;
 pub mod partition;
 pub mod process;

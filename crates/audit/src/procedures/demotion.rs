@@ -24,16 +24,26 @@ use crate::volume::{Device, WriteKind};
 const MAX_STALL_DURATION: Duration = Duration::from_millis(600);
 /// A busy machine can exhaust a node's demotions, or stall a second replica.
 const MAX_ATTEMPT_COUNT: usize = 6;
+const REQUIRED_ROLES: [&str; 2] = ["in-sync", "delta"];
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum LagCase {
+    Plain,
+    /// The follower may have a slow disk instead, and the target must also have moved, so that the new one has inherited the lag.
+    MovedTarget,
+    /// One of three replicas is retired, and a standing delta takes its writes.
+    StandingDelta,
+}
+
 /// Repeats `stall_and_crash` until a replica has lacked an acknowledged write.
-pub async fn check_lagging_replica(fixture: &Fixture, rng: &mut StdRng, moves_target: bool) -> Result<()> {
+pub async fn check_lagging_replica(fixture: &Fixture, rng: &mut StdRng, case: LagCase) -> Result<()> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        if stall_and_crash(fixture, rng, moves_target).await? {
+        if stall_and_crash(fixture, rng, case).await? {
             return Ok(());
         }
     }
-    let action = if moves_target { "target has moved" } else { "write was acknowledged" };
+    let action = if case == LagCase::MovedTarget { "target has moved" } else { "write was acknowledged" };
     anyhow::bail!("no {action} beside a stalled follower in {MAX_ATTEMPT_COUNT} attempts")
 }
 
@@ -47,16 +57,27 @@ async fn poll_until(mut is_satisfied: impl AsyncFnMut() -> bool) {
 
 /// A follower is frozen while a host writes consecutive blocks. All nodes are then frozen, and each replica that the
 /// leader calls in sync must have every acknowledged block in its files. Then `crash_replicas` follows. Returns whether
-/// the follower lacked a block. With `moves_target`, the follower may have a slow disk instead, and the target must also have
-/// moved, so that the new one has inherited the lag.
-async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng, moves_target: bool) -> Result<bool> {
+/// the follower lacked a block.
+async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng, case: LagCase) -> Result<bool> {
+    let (moves_target, has_delta) = (case == LagCase::MovedTarget, case == LagCase::StandingDelta);
     let Fixture { api, cluster, load, .. } = fixture;
     let mut nodes = cluster.shuffle_nodes(rng);
-    let replica_count = [3, 3, 3, 4][rng.random_range(0..4)];
+    let replica_count = if has_delta { 3 } else { [3, 3, 3, 4][rng.random_range(0..4)] };
     let options = json!({"replica_nodes": list_names(&nodes[..replica_count]), "demotion": true});
     let devices = load.create_volume(api, options).await?;
     let path = devices[0].volume.get_api_path();
     api.require(json!({"condition": "volumes-healthy"})).await?;
+    if has_delta {
+        fixture.operator.retire_nodes(api, &list_names(&nodes[..1])).await?;
+        let record = api
+            .poll(&path, "a standing delta", |record| !list_replica_nodes(record, &["delta"]).is_empty())
+            .await?;
+        let members = list_replica_nodes(&record, &REQUIRED_ROLES);
+        ensure!(members.len() == 3, "expected three required members beside a retired node: {record}");
+        nodes.sort_by_key(|node| !members.contains(&&*node.name));
+        nodes[..3].shuffle(rng);
+        report::add_count("standing_deltas", 1);
+    }
     let record = api.get(&path).await?;
     nodes[..replica_count].sort_by_key(|node| node.name != get_text(&record["target_node"]));
     let (mut replicas, follower) = (nodes[..replica_count].to_vec(), nodes[replica_count - 1]);
@@ -97,7 +118,7 @@ async fn stall_and_crash(fixture: &Fixture, rng: &mut StdRng, moves_target: bool
         let holders = find_block_holders(&nodes, devices[0].volume.tag, block_count).await?;
         check_copy_counts(&holders);
         let lagging_nodes = record["lag"]["nodes"].as_array().cloned().unwrap_or_default();
-        for name in list_replica_nodes(&record, &["in-sync"]) {
+        for name in list_replica_nodes(&record, &REQUIRED_ROLES) {
             if let Some(block_index) = holders.iter().position(|names| !names.contains(name))
                 && !lagging_nodes.contains(&json!(name))
             {

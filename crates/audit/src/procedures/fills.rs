@@ -9,7 +9,6 @@ use super::retry_until_ok;
 use super::serving_restore::{inject_faults, overwrite_ranges};
 use crate::daemon::list_names;
 use crate::faults::draw_duration;
-use crate::load::get_host_nqn;
 use crate::report;
 use crate::scenario::Fixture;
 use crate::snapshot_contents::{Contents, Snapshot};
@@ -89,27 +88,18 @@ async fn start_revert(
         volume.extend_to(size);
     }
     overwrite_ranges(&devices[0], rng).await;
-    load.stop_workers(volume).await?;
-    for (host_index, device) in devices.iter().enumerate() {
-        device.host.expect_removal(device.nsid);
-        api.post(&format!("{path}/detach"), json!({"host_nqn": get_host_nqn(host_index), "force": true}))
-            .await?;
-    }
+    load.detach_volume(api, devices).await?;
     report::log(format!("revert to {}", snapshot.get_reference()));
     // It is refused until the detaches have taken effect.
     let (revert_path, request) = (format!("{path}/revert"), json!({"snapshot": snapshot.name}));
     retry_until_ok(async || api.post(&revert_path, request.clone()).await).await?;
     report::add_count("reverts", 1);
-    api.post(&format!("{path}/attach"), json!({"host_nqn": get_host_nqn(0)})).await?;
-    load.build_devices(
-        volume,
-        &api.post(&format!("{path}/attach"), json!({"host_nqn": get_host_nqn(1)})).await?,
-    )
+    load.attach_volume(api, volume).await
 }
 
 /// Injects faults into the volume of `devices` and into `source`, while a host waits to read `contents`. The load then
 /// overwrites the volume, so that a fill that is repeated after a later fault loses writes.
-async fn interrupt_fill(
+pub async fn interrupt_fill(
     fixture: &Fixture,
     contents: &Contents,
     devices: &[Device; 2],

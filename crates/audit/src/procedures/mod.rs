@@ -1,6 +1,7 @@
 //! Directed procedures. Each starts on a healthy cluster under load, and checks one group of promises.
 
 mod backup;
+mod congestion;
 mod copies;
 mod deallocation;
 mod degradation;
@@ -10,6 +11,7 @@ mod exclusion;
 mod fencing;
 mod fills;
 mod identity;
+mod interrupted_copies;
 mod leadership;
 mod log_holes;
 mod maintenance;
@@ -19,6 +21,7 @@ mod rearrangement;
 mod restore;
 mod rollout;
 mod serving_restore;
+mod transfers;
 
 use std::time::Duration;
 
@@ -28,6 +31,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use self::demotion::LagCase;
 pub use self::rollout::{list_nodes_in_phase, run_rollout, upgrade_controllers, upgrade_nodes};
 use crate::load::Load;
 use crate::report;
@@ -74,6 +78,10 @@ pub enum Procedure {
     CommitLog,
     Relocation,
     InheritedLag,
+    StandingDelta,
+    InterruptedCopies,
+    Congestion,
+    Transfers,
 }
 
 pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut StdRng) -> Result<()> {
@@ -82,7 +90,8 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
     let procedure = match procedure {
         DiskReplacement if !has_second_disks => StoreRestore,
         DeposedLeader if fixture.cluster.etcd_members.is_empty() => DeposedTarget,
-        LaggingReplica | InheritedLag | ClonesAndReverts | DrainBesideStalls | Relocation
+        LaggingReplica | InheritedLag | ClonesAndReverts | DrainBesideStalls | Relocation | StandingDelta
+        | Transfers
             if !fixture.is_upgraded() =>
         {
             Acknowledgements
@@ -111,8 +120,12 @@ pub async fn run_procedure(fixture: &Fixture, procedure: Procedure, rng: &mut St
         CommitLog => rearrangement::check_commit_log(fixture, rng).await,
         Relocation => rearrangement::check_relocation(fixture, rng).await,
         DeposedLeader => leadership::check_deposed_leader(fixture, rng).await,
-        LaggingReplica => demotion::check_lagging_replica(fixture, rng, false).await,
-        InheritedLag => demotion::check_lagging_replica(fixture, rng, true).await,
+        LaggingReplica => demotion::check_lagging_replica(fixture, rng, LagCase::Plain).await,
+        InheritedLag => demotion::check_lagging_replica(fixture, rng, LagCase::MovedTarget).await,
+        StandingDelta => demotion::check_lagging_replica(fixture, rng, LagCase::StandingDelta).await,
+        InterruptedCopies => interrupted_copies::check_interrupted_copies(fixture, rng).await,
+        Congestion => congestion::check_congestion(fixture, rng).await,
+        Transfers => transfers::check_transfers(fixture, rng).await,
         LogHoles => log_holes::check_log_holes(fixture, rng).await,
         SingleReplica => copies::check_single_replica(fixture, rng).await,
         DeposedTarget => fencing::check_deposed_target(fixture, true, rng).await,
