@@ -45,6 +45,10 @@ pub(super) struct Demotion {
     pub lag_limit_bytes: usize,
     /// By `Direction`.
     delays: [Option<Delay>; 2],
+    /// When the demotion of the late member is or was due.
+    due_at: Option<Timestamp>,
+    /// A demotion became due after the grant's use was decided, so the target must advance again at once.
+    is_step_due: bool,
     /// The request of the latest report, until its verdict.
     requested_node: Option<NodeId>,
     request_after: Timestamp,
@@ -65,6 +69,8 @@ impl Demotion {
             grant: None,
             lag_limit_bytes: 0,
             delays: [None; 2],
+            due_at: None,
+            is_step_due: false,
             requested_node: None,
             request_after: Timestamp::ZERO,
             report_counter: 0,
@@ -191,40 +197,63 @@ impl Target {
         };
         let delay = &mut self.demotion.delays[direction as usize];
         let Some(needed) = needed else { return *delay = None };
-        let positions = (self.members.iter_awaited())
-            .filter(|member| !member.is_demoted || context.config.has_safeguard(Safeguard::SingleGrant))
-            .map(|member| (member, member.get_position(context, direction)));
-        if delay.is_some_and(|delay| {
-            positions
-                .clone()
-                .any(|(member, position)| member.record.node == delay.node && position < Some(delay.goal))
-        }) {
-            return;
+        let members = (self.members.iter_awaited())
+            .filter(|member| !member.is_demoted || context.config.has_safeguard(Safeguard::SingleGrant));
+        let (mut late_member, mut late_count, mut goal) = (None, 0, None);
+        for member in members {
+            let position = member.get_position(context, direction);
+            if delay.is_some_and(|delay| member.record.node == delay.node && position < Some(delay.goal)) {
+                return;
+            }
+            match position.filter(|position| *position >= needed) {
+                Some(position) => goal = Some(position.min(goal.unwrap_or(position))),
+                None => (late_member, late_count) = (Some(member), late_count + 1),
+            }
         }
-        let mut late_members = positions.clone().filter(|(_, position)| *position < Some(needed));
-        *delay = late_members.next().filter(|_| late_members.next().is_none()).and_then(|(member, _)| {
-            let goal = positions
-                .filter_map(|(_, position)| position)
-                .filter(|position| *position >= needed)
-                .min()?;
+        *delay = late_member.filter(|_| late_count == 1).zip(goal).map(|(member, goal)| {
             // A link also carries the barriers of other volumes, which this member may never be asked for.
             let limit =
                 if direction == Direction::Read { member.requested_barrier.max(needed) } else { goal };
-            Some(Delay { node: member.record.node, goal: goal.min(limit), since: context.now })
+            Delay { node: member.record.node, goal: goal.min(limit), since: context.now }
         });
     }
 
-    /// Starts or ends the use of the grant, or requests one. Call it before any request completes.
-    pub(super) fn update_demotion(&mut self, env: &mut TargetEnv) {
-        if !self.record.allows_demotion && self.demotion.grant.is_none() {
+    /// Starts or ends the use of the grant, if there is one. Call it before any request completes. Returns whether a
+    /// demotion was due.
+    pub(super) fn begin_demotion_step(&mut self, env: &mut TargetEnv) -> bool {
+        if self.demotion.grant.is_none() {
+            return false;
+        }
+        let late_node = self.find_due_node(env.context);
+        self.update_demotion(env, late_node);
+        late_node.is_some()
+    }
+
+    /// Requests a grant if a demotion is due, and notes when the next one will be. Call it after requests have started,
+    /// because the window that has just refused a write may have stalled long ago.
+    pub(super) fn check_late_members(&mut self, env: &mut TargetEnv, was_demotion_due: bool) {
+        if !self.record.allows_demotion {
             return;
         }
+        let late_node = self.find_due_node(env.context);
+        match self.demotion.grant {
+            None => self.update_demotion(env, late_node),
+            Some(_) => self.demotion.is_step_due = late_node.is_some() && !was_demotion_due,
+        }
+    }
+
+    /// Updates `Demotion::delays` and `Demotion::due_at`, and returns the member whose demotion is due now.
+    fn find_due_node(&mut self, context: &Context) -> Option<NodeId> {
+        self.track_delay(context, Direction::Read);
+        self.track_delay(context, Direction::Write);
+        let late_member = self.find_late_member(context);
+        self.demotion.due_at = late_member.map(|(_, due_at)| due_at);
+        late_member.filter(|(_, due_at)| *due_at <= context.now).map(|(node, _)| node)
+    }
+
+    /// Starts or ends the use of the grant, or requests one for `late_node`.
+    fn update_demotion(&mut self, env: &mut TargetEnv, late_node: Option<NodeId>) {
         let now = env.context.now;
-        [Direction::Read, Direction::Write]
-            .into_iter()
-            .for_each(|direction| self.track_delay(env.context, direction));
-        let late_node =
-            self.find_late_member(env.context).filter(|(_, due_at)| *due_at <= now).map(|(node, _)| node);
         let has_single_grant = env.context.config.has_safeguard(Safeguard::SingleGrant);
         if let Some(grant) = self
             .demotion
@@ -292,7 +321,6 @@ impl Target {
         {
             self.demotion.grant = None;
             self.readmit_members(env.context);
-            self.update_demotion(env);
         }
     }
 
@@ -360,17 +388,18 @@ impl Target {
             }));
         }
         let deadline = self.record.allows_demotion.then(|| self.find_masking_deadline(env.context)).flatten();
-        if std::mem::replace(&mut self.demotion.deadline, deadline) != deadline {
+        // The timer of a deadline that has passed may be gone.
+        let previous_deadline = std::mem::replace(&mut self.demotion.deadline, deadline);
+        if previous_deadline.filter(|time| *time > env.context.now) != deadline {
             env.context.masking.timers.extend(deadline.map(|deadline| Reverse((deadline, self.record.id))));
         }
     }
 
     fn find_masking_deadline(&mut self, context: &Context) -> Option<Timestamp> {
-        [Direction::Read, Direction::Write]
-            .into_iter()
-            .for_each(|direction| self.track_delay(context, direction));
-        let member_deadline =
-            self.find_late_member(context).map(|(_, due_at)| due_at.max(self.demotion.request_after));
+        if std::mem::take(&mut self.demotion.is_step_due) {
+            return Some(context.now);
+        }
+        let member_deadline = self.demotion.due_at.map(|due_at| due_at.max(self.demotion.request_after));
         let has_writes = self.log.count_unacknowledged() > 0 || self.queues.writes.count_queued_writes() > 0;
         let growth_time = self.find_lag_growth_time(context).filter(|_| has_writes);
         // What is due has been acted on, and the tick covers what could not be.

@@ -276,7 +276,7 @@ impl Target {
             if self.has_status_change {
                 self.await_synced_members(env);
             }
-            self.update_demotion(env);
+            let was_demotion_due = self.begin_demotion_step(env);
             let durable = self.get_durable_sequence(env);
             // Nothing commits before initialization, so that until then any log can replace any other.
             if let Some(durable) = durable.filter(|_| self.record.is_initialized()) {
@@ -305,6 +305,7 @@ impl Target {
             self.advance_fill(env);
             self.start_requests(env, Direction::Write);
             self.advance_reads(env);
+            self.check_late_members(env, was_demotion_due);
             if let Admission::HandingOff { requester: Some(requester) } = admission
                 && self.log.count_unacknowledged() == 0
             {

@@ -127,6 +127,26 @@ fn backlog_that_a_stall_leaves_on_a_busy_disk_is_masked() {
     });
 }
 
+#[test]
+fn write_that_the_full_window_of_a_stalled_disk_refuses_is_masked() {
+    const VOLUME_COUNT: usize = 16;
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world =
+            World::new(Settings { seed, min_window_bytes: Some(4 << 10), ..create_demotion_settings() });
+        world.create_volumes(&vec![create_shape(&[0, 1, 2]); VOLUME_COUNT]).unwrap();
+        world.run_for(seconds(3)).unwrap();
+        world.set_disk_hung(2, true);
+        // Each volume is idle until its write arrives, so the later ones find the window full.
+        for volume_index in 0..VOLUME_COUNT {
+            world.submit_request(0, volume_index, Operation::Write, 0);
+            world.run_for(STALL / VOLUME_COUNT as u32).unwrap();
+        }
+        world.set_disk_hung(2, false);
+        world.wait_for_idle_hosts().unwrap();
+        world.check_no_error_within(Duration::from_millis(15)).unwrap();
+    });
+}
+
 /// Freezes `nodes` under load for `duration`, and returns the counts of failovers and of dropped replicas.
 fn freeze_nodes(world: &mut World, nodes: &[usize], duration: Duration) -> Result<(u64, u64), Failure> {
     world.set_loading(true);
