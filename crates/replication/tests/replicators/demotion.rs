@@ -60,6 +60,27 @@ fn full_window_blocks_writes_until_the_demoted_member_catches_up() {
 }
 
 #[test]
+fn backlogs_of_all_volumes_of_a_shard_share_one_memory_limit() {
+    const WRITE_BYTES: usize = 64 << 10;
+    // Each volume's own window has room for all its writes.
+    const WRITE_COUNT: usize = 100;
+    let config = ReplicationConfig { buffer_bytes: 4 << 20, ..build_config() };
+    let mut cluster = Cluster::start_with_config(&config);
+    cluster.records.iter_mut().for_each(|record| record.allows_demotion = true);
+    cluster.send_records();
+    cluster.stalled_index = Some(2);
+    for _ in 0..WRITE_COUNT {
+        (0..2).for_each(|volume| cluster.submit_request(0, 1, volume, build_write(WRITE_BYTES)));
+        cluster.run_for(3 * MILLISECOND);
+    }
+    let backlog_bytes = cluster.responses.len() * WRITE_BYTES;
+    assert!((config.buffer_bytes / 4..=config.buffer_bytes / 2).contains(&backlog_bytes), "{backlog_bytes}");
+    cluster.stalled_index = None;
+    cluster.run_for(500 * MILLISECOND);
+    assert_eq!(cluster.responses.iter().filter(|response| response.result.is_ok()).count(), 2 * WRITE_COUNT);
+}
+
+#[test]
 fn grant_is_not_used_without_a_lease() {
     let mut cluster = start_cluster();
     cluster.replicators[0].renew_lease(cluster.now, Some(cluster.now));
