@@ -81,6 +81,8 @@ struct ClusterMetrics {
     background: Background,
     faulty_disk_count: u64,
     unpatched_node_count: u64,
+    /// By node name.
+    lagging_replica_counts: BTreeMap<String, u64>,
 }
 
 impl ClusterMetrics {
@@ -90,6 +92,7 @@ impl ClusterMetrics {
             slow_volumes,
             faulty_disk_count: state.reconciler.count_faulty_disks(),
             unpatched_node_count: state.reconciler.count_unpatched_nodes(),
+            lagging_replica_counts: state.reconciler.count_lagging_replicas(),
             capacities: state.reconciler.list_capacities(),
             background: state.reconciler.get_background(),
             summary: state.build_summary(),
@@ -155,6 +158,8 @@ impl ClusterMetrics {
             NodeState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.node_states, state))))?;
         writer.write_gauges("degraded_nodes", "1 for each node that is excluded as slow, lossy or hung.", "node",
             summary.degraded_nodes.iter().map(|name| (name.as_str(), 1)))?;
+        writer.write_gauges("replicas_lagging", "Replicas that a demotion has taken out of sync, by node.", "node",
+            self.lagging_replica_counts.iter().map(|(name, count)| (name.as_str(), *count)))?;
         writer.write_gauges("rollouts", "Rollouts by state.", "state",
             RolloutState::ALL.iter().map(|state| (state.as_str(), count_equal(&self.rollout_states, state))))?;
         writer.write_gauges("rollouts_held", "Running rollouts whose next wave is held, by reason.", "reason",

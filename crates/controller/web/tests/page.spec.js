@@ -35,6 +35,24 @@ test("a dead node has a banner, and its failovers do not hide the cause", async 
   await expect(page.locator("#node")).toContainText("offline");
 });
 
+test("the list of volumes marks a lagging replica, and several candidates as unknown", async ({
+  workspace,
+}) => {
+  await workspace.startCluster("--nodes 3", 2);
+  const page = await workspace.openPage();
+  // A real demotion ends within a second.
+  await page.route("**/v1/volumes?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.items[0].lag = { nodes: ["node-2"], age_ms: 40 };
+    json.items[1].lag = { nodes: ["node-0", "node-1", "node-2"], age_ms: null };
+    await route.fulfill({ json });
+  });
+  await page.goto(`${workspace.url}/#/volumes`);
+  await expect(page.locator('[data-state="lagging"]')).toHaveText(["node-2 lagging"]);
+  await expect(page.locator('[data-state="unknown"]')).toHaveCount(3);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a volume that has moved has a page with its host, its move and its pause", async ({ workspace }) => {
   await workspace.startCluster("--nodes 3", 1);
   await workspace.runCommand(`create volume Orders --size 1MiB --target-node node-0 --host ${HOST_NQN}`);

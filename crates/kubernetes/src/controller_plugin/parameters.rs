@@ -136,6 +136,7 @@ mod tests {
         let claim = [("namespace", "shop"), ("name", "db")];
         let claim = claim.map(|(key, value)| (format!("csi.storage.k8s.io/pvc/{key}"), value.to_owned()));
         assert_eq!(parse_parameters(&claim.into()).unwrap().claim.unwrap(), "shop/db");
+        assert_eq!(parse("demotion", "false").unwrap().demotion, Some(false));
         assert_eq!(parse("maxIops", "5000").unwrap().max_iops, Some(5000));
         assert_eq!(parse("maxBandwidth", "200Mi").unwrap().max_bandwidth, Some(Size(200 << 20)));
         assert!(parse("encrypted", "yes").unwrap_err().message().contains("\"yes\""));

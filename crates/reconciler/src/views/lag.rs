@@ -1,8 +1,24 @@
 //! Shows a volume's lagging set.
 
+use std::collections::BTreeMap;
+
 use voldrain_api::{Lag, VolumeHealth};
 
+use crate::Reconciler;
 use crate::state::{ClusterState, Volume};
+
+impl Reconciler {
+    /// Returns the number of lagging replicas of each node that has any. A set of several members names no replica.
+    pub fn count_lagging_replicas(&self) -> BTreeMap<String, u64> {
+        let mut counts = BTreeMap::new();
+        for volume in self.cluster.volumes.values() {
+            if let Some(&[node]) = volume.get_quorum().lagging_nodes {
+                *counts.entry(self.cluster.get_node_name(node).to_owned()).or_default() += 1;
+            }
+        }
+        counts
+    }
+}
 
 pub(super) fn build_lag(cluster: &ClusterState, volume: &Volume) -> Option<Lag> {
     let nodes = Vec::from_iter(

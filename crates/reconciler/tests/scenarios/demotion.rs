@@ -80,8 +80,10 @@ fn grant_and_readmission_change_no_record() {
         (model.list_lagging_nodes(), model.get_volume().health),
         (get_names(&[2]), api::VolumeHealth::Healthy)
     );
+    assert_eq!(model.core.count_lagging_replicas(), [(get_names(&[2]).remove(0), 1)].into());
     model.readmit_member();
     assert_eq!((model.list_lagging_nodes(), model.read_stored_record()), (Vec::new(), record));
+    assert!(model.core.count_lagging_replicas().is_empty());
 }
 
 #[test]

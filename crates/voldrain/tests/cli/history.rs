@@ -39,13 +39,18 @@ async fn events_beyond_the_log_outlast_a_crash_of_the_controller() {
     assert_eq!(workspace.get_json("get events --until 1h").await, json!([]));
 }
 
+/// Returns the first controller's HTTP response for `path`.
+pub async fn fetch_metrics(workspace: &Workspace, path: &str) -> String {
+    let address = workspace.open_cluster().get_daemon("controller-0").unwrap().get_http_address();
+    let (mut stream, mut text) = (TcpStream::connect(address).await.unwrap(), String::new());
+    stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes()).await.unwrap();
+    stream.read_to_string(&mut text).await.unwrap();
+    text
+}
+
 /// Returns the value of the series `voldrain_volume_NAME` of the volume `db`.
 async fn find_metric(workspace: &Workspace, name: &str) -> Option<f64> {
-    let endpoint = &workspace.open_cluster().get_client_config().endpoints[0];
-    let mut stream = TcpStream::connect(endpoint.trim_start_matches("http://")).await.unwrap();
-    stream.write_all(b"GET /metrics/volumes HTTP/1.0\r\nHost: localhost\r\n\r\n").await.unwrap();
-    let mut text = String::new();
-    stream.read_to_string(&mut text).await.unwrap();
+    let text = fetch_metrics(workspace, "/metrics/volumes").await;
     let series =
         format!(r#"voldrain_volume_{name}{{volume="db",namespace="shop",persistentvolumeclaim="data-0"}} "#);
     text.lines().find_map(|line| line.strip_prefix(&series)?.parse().ok())

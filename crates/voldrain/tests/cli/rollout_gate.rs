@@ -1,10 +1,9 @@
 //! A rollout's health gate, check, window and dry run, on real processes.
 
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use crate::harness::{Workspace, select_field, wait_for_outcome, wait_until};
+use crate::history::fetch_metrics;
 use crate::rollout::*;
 
 async fn wait_for_hold(workspace: &Workspace, reason: &str) -> Value {
@@ -68,10 +67,7 @@ async fn node_that_another_team_has_powered_off_is_restarted_last() {
     let hold = wait_for_hold(&workspace, "nodes-unavailable").await;
     assert!(hold["message"].as_str().unwrap().contains("label firmware of local (new BMC)"), "{hold}");
     assert_eq!(list_started_nodes(&workspace), ["node-1", "node-2", "node-3", "node-4"]);
-    let address = workspace.open_cluster().get_daemon("controller-0").unwrap().get_http_address();
-    let (mut stream, mut metrics) = (TcpStream::connect(address).await.unwrap(), String::new());
-    stream.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").await.unwrap();
-    stream.read_to_string(&mut metrics).await.unwrap();
+    let metrics = fetch_metrics(&workspace, "/metrics").await;
     assert!(metrics.contains(r#"voldrain_rollouts_held{reason="nodes-unavailable"} 1"#), "{metrics}");
     workspace.run_ok("cluster start --dir cluster node-0").await;
     workspace.run_ok("uncordon node-0 --label firmware").await;
