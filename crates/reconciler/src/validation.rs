@@ -67,7 +67,7 @@ pub fn validate_size(size_bytes: u64) -> Result<(), ApiError> {
     }
     if size_bytes == 0 || !size_bytes.is_multiple_of(BLOCK_SIZE as u64) {
         return reject_argument(format!(
-            "the size of {size_bytes} bytes is not a positive multiple of {BLOCK_SIZE}"
+            "the size of {size_bytes} bytes is not a positive multiple of {BLOCK_SIZE}; use a binary unit, such as MiB or GiB"
         ));
     }
     Ok(())

@@ -65,6 +65,7 @@ pub struct Selection {
 pub struct UpArguments {
     #[command(flatten)]
     location: Location,
+    /// The number of storage nodes. An existing cluster needs the options with which it was created
     #[arg(long, value_name = "COUNT")]
     nodes: usize,
     /// Node i is in domain-(i mod COUNT) [default: one domain for each node]

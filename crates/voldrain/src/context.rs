@@ -45,6 +45,14 @@ pub fn parse_size(text: &str) -> Result<Size, String> {
     Ok(Size(size.as_u64()))
 }
 
+/// Returns `NAME` if `snapshot` is `VOLUME@NAME` of this `volume`, and otherwise `snapshot`.
+pub fn strip_volume_prefix(snapshot: String, volume: &str) -> String {
+    match voldrain_api::split_snapshot_reference(&snapshot) {
+        Ok((prefix, name)) if prefix == volume => name.to_owned(),
+        _ => snapshot,
+    }
+}
+
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     match humantime::parse_duration(text) {
         Ok(duration) if duration <= MAX_DURATION => Ok(duration),

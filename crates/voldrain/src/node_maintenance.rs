@@ -1,5 +1,6 @@
 //! `rebalance`, `evacuate` and `wait`.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -12,6 +13,7 @@ use crate::context::{Context, WaitOptions, parse_duration};
 use crate::disks::update_disk;
 use crate::drain::print_plan;
 use crate::moves::wait_for_rebalance;
+use crate::output::print_message;
 
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -109,13 +111,28 @@ impl NodeMaintenanceCommand {
                 } else {
                     (Condition::NodesInSync { nodes }, "catch-up", "the nodes are online and in sync")
                 };
-                WaitOptions { no_wait: false, timeout }.wait_until(&client, condition, goal).await?;
+                let wait = WaitOptions { no_wait: false, timeout };
+                tokio::select! {
+                    biased;
+                    result = wait.wait_until(&client, condition, goal) => result?,
+                    never = report_unreachable_leader(&client) => match never {},
+                }
                 context
                     .output
                     .print(&WaitResult { satisfied: true, ..WaitResult::default() }, || outcome.to_owned())
             }
         }
     }
+}
+
+/// Prints the cause if no leader answers, because a wait retries silently until its timeout.
+async fn report_unreachable_leader(client: &Client) -> Infallible {
+    if let Err(error) = client.get_cluster().await
+        && error.is_transient()
+    {
+        print_message(format!("{error}; retrying until --timeout"));
+    }
+    std::future::pending().await
 }
 
 /// Returns the name of a node that still has replicas and is no longer being evacuated.

@@ -167,7 +167,8 @@ fn print_retired_nodes(rollout: &Rollout) {
     let names = Vec::from_iter(nodes.map(|node| node.name.clone()));
     if !names.is_empty() && rollout.state != RolloutState::Aborted {
         print_message(format!(
-            "these nodes stay retired until their command, restart and any check, or `voldrain rollout release`: {}",
+            "these nodes stay retired until they have restarted and their command and check have succeeded, or \
+             until `voldrain rollout release`: {}",
             format_short_list(&names)
         ));
     }

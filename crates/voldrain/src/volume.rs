@@ -9,7 +9,7 @@ use voldrain_api::{
 };
 
 use crate::backup_catalog::complete_restores;
-use crate::context::{Context, WaitOptions, parse_size};
+use crate::context::{Context, WaitOptions, parse_size, strip_volume_prefix};
 use crate::fill::wait_for_fills;
 use crate::manifest::read_manifest;
 use crate::moves::wait_for_move;
@@ -48,6 +48,7 @@ pub enum VolumeCommand {
     #[command(after_help = "Example:\n  voldrain revert db-1 --to before-migration")]
     Revert {
         volume: String,
+        /// One of the volume's snapshots, as NAME or VOLUME@NAME
         #[arg(long, value_name = "SNAPSHOT", required_unless_present = "cancel")]
         to: Option<String>,
         /// End an unfinished revert. The volume then has a mix of both contents
@@ -285,7 +286,8 @@ impl VolumeCommand {
                 context.output.print_row(&client.create_snapshot(&SnapshotRequest { name, volume }).await?)
             }
             Self::Revert { volume, to, cancel, wait } => {
-                client.revert_volume(&volume, &RevertRequest { snapshot: to, cancel }).await?;
+                let snapshot = to.map(|snapshot| strip_volume_prefix(snapshot, &volume));
+                client.revert_volume(&volume, &RevertRequest { snapshot, cancel }).await?;
                 wait_for_fills(client, &wait, [volume.clone()]).await?;
                 context.output.print_row(&client.get_volume(&volume).await?)
             }

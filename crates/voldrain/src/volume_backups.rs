@@ -7,7 +7,7 @@ use uuid::Uuid;
 use voldrain_api::{BackupSummary, BackupVolumeRequest, Client, ErrorKind, Interval, Schedules, Volume};
 
 use crate::Incomplete;
-use crate::context::{Context, parse_duration};
+use crate::context::{Context, parse_duration, strip_volume_prefix};
 use crate::output::{format_boolean, format_size, format_time, print_message};
 use crate::progress::Progress;
 use crate::tables::define_table;
@@ -85,8 +85,8 @@ impl BackupArguments {
             return context.output.print_row(&client.cancel_backup(name).await?);
         };
         let request_id = Some(Uuid::new_v4());
-        let request =
-            BackupVolumeRequest { repository, snapshot: self.snapshot, full: self.full, request_id };
+        let snapshot = self.snapshot.map(|snapshot| strip_volume_prefix(snapshot, name));
+        let request = BackupVolumeRequest { repository, snapshot, full: self.full, request_id };
         if self.no_wait {
             return context.output.print_row(&client.request_backup(name, &request).await?);
         }

@@ -35,8 +35,7 @@ pub fn recover_volume(
         return reject_argument(format!("volume {name} has no full replica on node {}", request.from_node));
     }
     if !request.accept_data_loss {
-        let message =
-            "accept_data_loss must be true: acknowledged writes that no reachable replica holds are lost";
+        let message = "acknowledged writes that no reachable replica holds are lost; pass --accept-data-loss to confirm that";
         return Err(ApiError::new(ErrorKind::Unsafe, message));
     }
     let powered_off_nodes = request

@@ -3,8 +3,9 @@
 use std::process::Stdio;
 
 use serde_json::json;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::harness::{BINARY, Workspace, select_field, wait_for_outcome};
+use crate::harness::{BINARY, TIMEOUT, Workspace, select_field, wait_for_outcome};
 
 #[tokio::test]
 async fn wrong_usage_exits_with_2_and_names_the_argument() {
@@ -58,6 +59,19 @@ async fn unreachable_controller_is_an_error_and_no_label_is_set() {
 }
 
 #[tokio::test]
+async fn wait_reports_an_unreachable_controller_and_continues() {
+    let workspace = Workspace::with_cluster("--nodes 1").await;
+    workspace.run_ok("cluster stop --dir cluster controller-0").await;
+    let mut command = workspace.spawn("wait node-0");
+    let mut stderr_lines = BufReader::new(command.stderr.take().unwrap()).lines();
+    let line = tokio::time::timeout(TIMEOUT, stderr_lines.next_line()).await.expect("wait printed nothing");
+    let line = line.unwrap().unwrap();
+    assert!(line.contains("cannot reach") && line.contains("retrying"), "{line}");
+    workspace.run_ok("cluster start --dir cluster controller-0").await;
+    wait_for_outcome(command).await.expect_exit_code(0);
+}
+
+#[tokio::test]
 async fn one_unknown_node_or_an_empty_label_refuses_the_whole_command() {
     let workspace = Workspace::with_cluster("--nodes 2").await;
     for verb in ["cordon", "drain", "uncordon", "rollout run --wave-size 1 --exec true"] {
@@ -78,6 +92,7 @@ async fn volume_that_cannot_be_placed_is_not_created() {
     let cases = [
         ("--size 0", "size"),
         ("--size 1000", "size"),
+        ("--size 1GB", "GiB"),
         ("--size 128MiB", "capacity"),
         ("--size 128MiB --replica-nodes node-0", "node-0"),
         ("--size 1MiB --replicas 4", "4"),

@@ -52,6 +52,15 @@ async fn revert_restores_either_of_two_snapshots_and_needs_a_detached_volume() {
 }
 
 #[tokio::test]
+async fn revert_accepts_a_snapshot_reference_only_of_its_own_volume() {
+    let (workspace, images) = start_cluster("--nodes 3").await;
+    workspace.run("revert v --to other@first").await.expect_error("no snapshot");
+    check_contents(&workspace, "v", &images[1]).await;
+    workspace.run_ok("revert v --to v@first").await;
+    check_contents(&workspace, "v", &images[0]).await;
+}
+
+#[tokio::test]
 async fn clones_are_independent_of_their_parent() {
     let (workspace, images) = start_cluster("--nodes 5").await;
     workspace.run_ok(&format!("attach v --host {HOST}")).await;

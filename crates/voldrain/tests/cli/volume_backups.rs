@@ -128,6 +128,10 @@ async fn cancelled_or_misdirected_backup_names_its_cause() {
         .await
         .expect_error("node-0 has no [repositories.other]");
     workspace.run("backup volume v --repository r --snapshot s").await.expect_error("has no snapshot \"s\"");
+    workspace
+        .run("backup volume v --repository r --snapshot v@s")
+        .await
+        .expect_error("has no snapshot \"s\"");
     workspace.run("backup volume absent --repository r").await.expect_error("not found");
     workspace.run("get backups --repository other").await.expect_error("has no [repositories.other]");
     workspace.run("delete backup r:v/1").await.expect_exit_code(2);

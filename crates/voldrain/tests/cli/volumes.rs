@@ -130,7 +130,7 @@ async fn recovery_from_the_last_replica_needs_explicit_consent() {
     workspace.run("wait --timeout 1s").await.expect_exit_code(3);
 
     let refusal = workspace.run("recover volume a --from-node node-0").await;
-    assert!(refusal.exit_code != Some(0) && refusal.stderr.contains("accept"), "{refusal:?}");
+    assert!(refusal.exit_code != Some(0) && refusal.stderr.contains("--accept-data-loss"), "{refusal:?}");
     workspace.run_ok("recover volume a --from-node node-0 --accept-data-loss").await;
     workspace.run_ok("wait").await;
 }
