@@ -167,6 +167,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Local clusters](local-clusters.md)
 - [The fixes of release 0.4.0, and their cost](fixes-in-0.4.0.md)
 - [Reviews of changed tests](test-reviews.md)
+- [A newcomer's walk-through of the manual](newcomer-walk-through.md)
 - [CI runs its jobs in parallel](parallel-ci.md)
 - [Checks of the protocol changes of 0.5.0 on real processes](protocol-checks-0.5.0.md)
 - [Attempts to break the changes of 0.5.0](adversarial-tests-0.5.0.md)
