@@ -74,8 +74,9 @@ impl Monitor {
         if let Some(directory) = disk_directory {
             stall::start_disk_probe(&recorder, directory)?;
         }
+        let has_several_machines = peers.iter().any(|peer| peer.ip() != peers[0].ip());
         round_trip::start_probe(&recorder, socket, peers)?;
-        usage::start_sampler(&recorder, cpus)?;
+        usage::start_sampler(&recorder, cpus, !has_several_machines)?;
         Ok(monitor)
     }
 

@@ -85,12 +85,14 @@ impl MachineRecord {
 }
 
 /// The totals since the boot, in the order of the fields of `Usage`.
-fn read_counters(cpus: &[usize]) -> ProcResult<[u64; 8]> {
+fn read_counters(cpus: &[usize], counts_loopback: bool) -> ProcResult<[u64; 8]> {
     let cpu_times = KernelStats::current()?.cpu_time;
     let sum_ticks = |get_ticks: fn(&procfs::CpuTime) -> u64| {
         cpus.iter().filter_map(|cpu| cpu_times.get(*cpu)).map(get_ticks).sum()
     };
     let mut interfaces = procfs::net::dev_status()?;
+    // A local proxy can send more packets over loopback than the machine sends to others.
+    interfaces.retain(|name, _| counts_loopback || name != "lo");
     // Tunnels and bridges repeat the traffic of a device, so only the busiest interface counts.
     let interface = interfaces.drain().map(|(_, status)| status).max_by_key(|status| status.sent_packets);
     Ok([
@@ -119,6 +121,7 @@ fn get_program_name(process: &Process, stat: &Stat) -> String {
 
 struct Sampler {
     cpus: Vec<usize>,
+    counts_loopback: bool,
     unix_time: Duration,
     counters: [u64; 8],
     /// By pid and start time.
@@ -127,7 +130,7 @@ struct Sampler {
 
 impl Sampler {
     fn take_sample(&mut self) -> ProcResult<UsageSample> {
-        let (unix_time, counters) = (get_unix_time(), read_counters(&self.cpus)?);
+        let (unix_time, counters) = (get_unix_time(), read_counters(&self.cpus, self.counts_loopback)?);
         let duration_s = unix_time.saturating_sub(self.unix_time).as_secs_f32().max(f32::MIN_POSITIVE);
         let ticks_per_second = procfs::ticks_per_second() as f32;
         let (mut program_cores, mut process_ticks) = (BTreeMap::new(), HashMap::new());
@@ -162,9 +165,14 @@ impl Sampler {
 }
 
 /// Samples only `cpus`, and the processes whose main thread last ran on them.
-pub(super) fn start_sampler(recorder: &Recorder, cpus: Vec<usize>) -> Result<()> {
-    let mut sampler =
-        Sampler { cpus, unix_time: Duration::ZERO, counters: [0; _], process_ticks: HashMap::new() };
+pub(super) fn start_sampler(recorder: &Recorder, cpus: Vec<usize>, counts_loopback: bool) -> Result<()> {
+    let mut sampler = Sampler {
+        cpus,
+        counts_loopback,
+        unix_time: Duration::ZERO,
+        counters: [0; _],
+        process_ticks: HashMap::new(),
+    };
     sampler.take_sample()?;
     recorder.spawn_probe("usage-sampler", move |recorder| {
         while recorder.is_open() {
