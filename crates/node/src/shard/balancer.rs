@@ -8,10 +8,17 @@ use std::time::Duration;
 use voldrain_types::Timestamp;
 
 /// A thread passes half of its load to an unused one if it is busy for more than this fraction of the time, and two
-/// threads are merged if their sum is below it. A busier thread needs longer than a stall lasted to clear its backlog.
-const MAX_LOAD: f64 = 0.55;
-/// The time constant of the average that causes a split.
-const TIME_CONSTANT: Duration = Duration::from_millis(10);
+/// threads are merged if their sum is below it. A busier thread raises the 99th percentile of the latency.
+const MAX_LOAD: f64 = 0.85;
+/// Replaces `MAX_LOAD` while the threads stall for more than `MAX_STALL_FRACTION` of the time. A busier thread needs
+/// longer than a stall lasted to clear its backlog.
+const MAX_LOAD_WITH_STALLS: f64 = 0.55;
+const MAX_STALL_FRACTION: f64 = 0.01;
+/// A busier thread has an unused one send its large outputs.
+const MAX_LOAD_WITH_SENDS: f64 = 0.55;
+/// The time constants of the averages that are compared with those limits.
+const LOAD_TIME_CONSTANT: Duration = Duration::from_millis(10);
+const STALL_TIME_CONSTANT: Duration = Duration::from_secs(2);
 /// The time between two attempts to merge. It doubles when a split undoes a merge.
 const MIN_MERGE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_MERGE_INTERVAL: Duration = Duration::from_secs(16);
@@ -19,6 +26,8 @@ const MAX_MERGE_INTERVAL: Duration = Duration::from_secs(16);
 /// What a thread has measured since its last report.
 pub(super) struct LoadReport<BusyTimes> {
     pub duration: Duration,
+    /// The part of the busy times in which the thread did not run: it was preempted or blocked, or its CPU was stolen.
+    pub stall_time: Duration,
     /// The index and the busy time of each of the thread's shards, which includes the time in which it was preempted.
     pub busy_times: BusyTimes,
 }
@@ -35,6 +44,8 @@ struct ShardLoad {
 /// There are as many threads as shards, and all shards start on the first.
 pub(super) struct Balancer {
     shards: Vec<ShardLoad>,
+    /// An exponential moving average of the stall time of a used thread, as a fraction of the time.
+    stall_fraction: f64,
     interval_start: Timestamp,
     merge_interval: Duration,
     merged_at: Option<Timestamp>,
@@ -45,6 +56,7 @@ impl Balancer {
     pub fn new(shard_count: usize) -> Self {
         Self {
             shards: vec![ShardLoad::default(); shard_count],
+            stall_fraction: 0.0,
             interval_start: Timestamp::ZERO,
             merge_interval: MIN_MERGE_INTERVAL,
             merged_at: None,
@@ -62,7 +74,8 @@ impl Balancer {
 
     /// Returns an unused thread that sends the large outputs of `thread_index`, if that is too busy. No two share one.
     pub fn find_sending_thread(&self, thread_index: usize) -> Option<usize> {
-        let mut busy_indexes = (0..self.shards.len()).filter(|index| self.sum_loads(*index) > MAX_LOAD);
+        let mut busy_indexes =
+            (0..self.shards.len()).filter(|index| self.sum_loads(*index) > MAX_LOAD_WITH_SENDS);
         self.iter_unused_threads().nth(busy_indexes.position(|index| index == thread_index)?)
     }
 
@@ -79,7 +92,10 @@ impl Balancer {
         thread_index: usize,
         report: LoadReport<impl Iterator<Item = (usize, Duration)>>,
     ) -> bool {
-        let weight = 1.0 - (-report.duration.div_duration_f64(TIME_CONSTANT)).exp();
+        let compute_weight = |time_constant| 1.0 - (-report.duration.div_duration_f64(time_constant)).exp();
+        self.stall_fraction += compute_weight(STALL_TIME_CONSTANT * self.count_used_threads() as u32)
+            * (report.stall_time.div_duration_f64(report.duration) - self.stall_fraction);
+        let weight = compute_weight(LOAD_TIME_CONSTANT);
         for (shard_index, busy_time) in report.busy_times {
             let shard = &mut self.shards[shard_index];
             shard.recent_load += weight * (busy_time.div_duration_f64(report.duration) - shard.recent_load);
@@ -105,8 +121,12 @@ impl Balancer {
         self.iter_shards(thread_index).map(|shard| shard.recent_load).sum()
     }
 
+    fn get_max_load(&self) -> f64 {
+        if self.stall_fraction > MAX_STALL_FRACTION { MAX_LOAD_WITH_STALLS } else { MAX_LOAD }
+    }
+
     fn split_thread(&mut self, now: Timestamp, thread_index: usize) -> bool {
-        if self.sum_loads(thread_index) <= MAX_LOAD || self.iter_shards(thread_index).count() < 2 {
+        if self.sum_loads(thread_index) <= self.get_max_load() || self.iter_shards(thread_index).count() < 2 {
             return false;
         }
         let unused_index = self.iter_unused_threads().next();
@@ -149,7 +169,7 @@ impl Balancer {
         let [(source_time, source_index), (destination_time, destination_index), ..] = busy_times[..] else {
             return false;
         };
-        if (source_time + destination_time).div_duration_f64(duration) >= MAX_LOAD {
+        if (source_time + destination_time).div_duration_f64(duration) >= self.get_max_load() {
             return false;
         }
         for shard in self
@@ -179,11 +199,15 @@ mod tests {
     struct Fixture {
         balancer: Balancer,
         now: Timestamp,
+        stall_fraction: f64,
     }
 
     impl Fixture {
+        /// Its threads stall often.
         fn new() -> Self {
-            Self { balancer: Balancer::new(4), now: Timestamp::ZERO }
+            let stall_fraction = 0.05;
+            let balancer = Balancer { stall_fraction, ..Balancer::new(4) };
+            Self { balancer, now: Timestamp::ZERO, stall_fraction }
         }
 
         /// Offers `loads` for `duration_ms`, of which a thread carries at most 1, and returns the number of changes.
@@ -192,11 +216,15 @@ mod tests {
             for _ in 0..duration_ms / WINDOW.as_millis() as u32 {
                 self.now += WINDOW;
                 let thread_indexes = self.get_thread_indexes();
-                for thread_index in 0..4 {
+                for thread_index in (0..4).filter(|index| thread_indexes.contains(index)) {
                     let shards = (0..4).filter(|index| thread_indexes[*index] == thread_index);
                     let scale = shards.clone().map(|index| loads[index]).sum::<f64>().max(1.0);
                     let busy_times = shards.map(|index| (index, WINDOW.mul_f64(loads[index] / scale)));
-                    let report = LoadReport { duration: WINDOW, busy_times };
+                    let report = LoadReport {
+                        duration: WINDOW,
+                        stall_time: WINDOW.mul_f64(self.stall_fraction),
+                        busy_times,
+                    };
                     change_count += usize::from(self.balancer.handle_report(self.now, thread_index, report));
                 }
             }
@@ -217,6 +245,23 @@ mod tests {
             fixture.apply_loads([load; 4], duration_ms);
             assert_eq!(fixture.balancer.count_used_threads(), expected_count, "at a load of {load}");
             assert_eq!(fixture.apply_loads([load; 4], 60_000), 0, "at a load of {load}");
+        }
+    }
+
+    #[test]
+    fn threads_carry_more_load_while_they_rarely_stall() {
+        let mut fixture = Fixture { balancer: Balancer::new(4), ..Fixture::new() };
+        for (load, stall_fraction, duration_ms, expected_count) in [
+            (0.2, 0.005, 20_000, 1),
+            (0.2, 0.2, 200, 2),
+            (0.2, 0.02, 20_000, 2),
+            (0.2, 0.0, 5000, 1),
+            (0.23, 0.0, 30, 2),
+        ] {
+            fixture.stall_fraction = stall_fraction;
+            fixture.apply_loads([load; 4], duration_ms);
+            let thread_count = fixture.balancer.count_used_threads();
+            assert_eq!(thread_count, expected_count, "at a load of {load} and stalls of {stall_fraction}");
         }
     }
 

@@ -263,10 +263,12 @@ impl Worker {
         if busy_time.is_zero() {
             return;
         }
-        let cpu_ratio = self.window_cpu_time.saturating_sub(previous_cpu_time).div_duration_f64(busy_time);
+        let cpu_time = self.window_cpu_time.saturating_sub(previous_cpu_time);
+        let (cpu_ratio, stall_time) =
+            (cpu_time.div_duration_f64(busy_time), busy_time.saturating_sub(cpu_time));
         let busy_times = self.shards.iter().map(|shard| (shard.core.index.into(), shard.busy_time));
         let sending_thread_index =
-            self.threads.report_load(now, self.index, LoadReport { duration, busy_times });
+            self.threads.report_load(now, self.index, LoadReport { duration, stall_time, busy_times });
         for shard in &mut self.shards {
             shard.sending_thread_index = sending_thread_index;
             shard.unsampled_cpu_time += std::mem::take(&mut shard.busy_time).mul_f64(cpu_ratio);
