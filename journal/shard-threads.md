@@ -129,6 +129,6 @@ Without steal the rules differ little in the pause, so the regression belongs to
 
 A node runs one or more **shards**. Each has its own replication links and store on each disk, and owns the volumes whose identifiers map to it. All connections of one host go to one shard, which forwards requests for other shards' volumes. A shard never waits for the disk: its thread submits small batches of disk requests itself, and a standby thread takes over within 8 ms if Linux blocks that call.
 
-The shards share as few threads as their load allows, because a busier thread sleeps less often and keeps its caches warm. A thread that is busy for over 85% of the time passes half of its load to another within about 20 ms, up to one thread for each shard. The limit is 55% while the node's threads have been preempted, blocked or without their CPU for over 1% of the last 2 s. Threads merge again when the load falls. If one shard alone is that busy, an unused thread writes its payloads of 64 KiB or more to the sockets without TLS. With `CAP_SYS_RESOURCE` each thread sets `PR_SET_IO_FLUSHER`, so that its allocations never wait for a volume mounted on the same machine.
+The shards share as few threads as their load allows, because a busier thread sleeps less often and keeps its caches warm. A thread that is busy for over 85% of the time passes half of its load to another within about 20 ms, up to one thread for each shard. The limit is 55% while the node's threads have been preempted, blocked or without their CPU for over 1% of the last 2 s. Threads merge again when the load falls. While a thread is busy for over 55% of the time, an unused thread writes each of its outputs of 64 KiB or more to the sockets without TLS. With `CAP_SYS_RESOURCE` each thread sets `PR_SET_IO_FLUSHER`, so that its allocations never wait for a volume mounted on the same machine.
 
 Backups, restores and schedules run on up to four further threads of low priority, which start at their first use.
