@@ -13,6 +13,8 @@ pub struct StoreConfig {
     pub max_log_bytes: u64,
     /// The cache of data blocks and leaves.
     pub cache_bytes: u64,
+    /// A replica's writes stop entering the cache after this many blocks without a read. Only a volume's target reads.
+    pub max_unread_block_count: u64,
     /// The cache of group pages. It needs 32 MiB for each TiB of written 128 MiB groups.
     pub map_cache_bytes: u64,
     /// The size at which a log frame takes no more records of busy replicas. It rises with a long latency of the disk,
@@ -47,6 +49,7 @@ impl Default for StoreConfig {
         Self {
             max_log_bytes: 128 * MIB,
             cache_bytes: 256 * MIB,
+            max_unread_block_count: 1024,
             map_cache_bytes: 640 * MIB,
             max_frame_bytes: MIB,
             commit_write_delay: Duration::from_millis(200),
@@ -70,6 +73,7 @@ impl StoreConfig {
         Self {
             max_log_bytes: MIB / 2,
             cache_bytes: 64 << 10,
+            max_unread_block_count: u64::MAX,
             map_cache_bytes: 8 << 10,
             max_frame_bytes: 32 << 10,
             commit_write_delay: Duration::ZERO,

@@ -222,6 +222,8 @@ pub struct BlockMap {
     pub changed_snapshot_maps: BTreeMap<SequenceNumber, MapId>,
     /// For the garbage of a deleted snapshot: the live map whose blocks can then return to its addresses.
     pub former_live_map: Option<MapId>,
+    /// The written blocks that have entered the cache since the last read of a host.
+    pub unread_block_count: u64,
     block_count: u64,
     change_count: u64,
 }

@@ -614,6 +614,9 @@ impl Queries {
         kind: QueryKind,
     ) {
         let Some(map) = context.replicas.get_replica(replica).map(|replica| replica.map) else { return };
+        if let (QueryKind::Read, Some(map)) = (kind, context.tree.maps.get_mut(&map)) {
+            map.unread_block_count = 0;
+        }
         if matches!(kind, QueryKind::Read)
             && get_length(&blocks) == 1
             && let Some(data) = find_block_in_memory(context, admission, replica, blocks.start)

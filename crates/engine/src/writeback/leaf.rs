@@ -76,7 +76,15 @@ impl LeafBuilder {
 
     pub fn apply_change(&mut self, context: &mut Context, change: Change, displacement: &mut Displacement) {
         let (stamp, destination) = (change.stamp, displacement.find_destination(&change));
-        let checkpointed = context.tree.maps[&self.map].get_checkpointed_sequence();
+        let map = context.tree.maps.get_mut(&self.map).expect("the map of a leaf exists");
+        let (checkpointed, block_count) = (map.get_checkpointed_sequence(), get_length(&change.blocks));
+        let is_cached = matches!(change.content, Content::Logged(_))
+            && block_count <= MAX_CACHED_WRITE_BLOCKS
+            && map.unread_block_count < context.config.max_unread_block_count
+            && !displacement.is_snapshot_map()
+            // A copy would displace the blocks that hosts use.
+            && !change.is_conditional;
+        map.unread_block_count += if is_cached { block_count } else { 0 };
         let replaces_lost_stamp = change.replaces_lost_stamp(self.max_lost_stamp.min(checkpointed));
         self.is_changed |= stamp.0 == 0;
         // The blocks that keep their entries, with the stamps of those.
@@ -134,11 +142,7 @@ impl LeafBuilder {
                 Content::Logged(data) => {
                     let data = data.slice(offset as usize * BLOCK_SIZE..(offset as usize + 1) * BLOCK_SIZE);
                     let checksum = compute_data_checksum(&data);
-                    if get_length(&change.blocks) <= MAX_CACHED_WRITE_BLOCKS
-                        && !displacement.is_snapshot_map()
-                        // A copy would displace the blocks that hosts use.
-                        && !change.is_conditional
-                    {
+                    if is_cached {
                         context.devices.cache.insert_block(self.map, block, stamp, checksum, &data);
                     }
                     // A snapshot map's block may have a write of this checkpoint in flight.

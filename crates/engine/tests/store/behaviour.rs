@@ -167,6 +167,23 @@ fn uncached_read_fetches_data_and_leaf_at_once_and_then_needs_no_request() {
 }
 
 #[test]
+fn writes_enter_the_cache_only_while_their_replica_is_read() {
+    let config = StoreConfig { cache_bytes: 1 << 20, max_unread_block_count: 32, ..StoreConfig::new_small() };
+    let (_disk, mut store) = create_store_with(1, config);
+    // Writes `blocks`, and returns the number of disk reads for the last of them.
+    let mut count_disk_reads = |blocks: std::ops::Range<u64>| {
+        for first_block in blocks.clone().step_by(2) {
+            commit_operation(&mut store, REPLICA, build_write(first_block, 2, 7));
+        }
+        write_checkpoint(&mut store);
+        let previous_count = store.get_statistics().disk_read_count;
+        assert!(read_blocks(&mut store, REPLICA, blocks.end - 1..blocks.end).is_ok());
+        store.get_statistics().disk_read_count - previous_count
+    };
+    assert_eq!([0..32, 32..66, 66..68].map(&mut count_disk_reads), [0, 1, 0]);
+}
+
+#[test]
 fn cache_does_not_hide_a_later_change() {
     let changes = [
         (build_write(0, 1, 2), 2),
