@@ -2,7 +2,7 @@
 
 **Problem.** On 300 machines, the network ran out of packets at 900,000 of 2 million IOPS. A request is six messages, and took 7.1 packets with 299 peers. The goal was 6, and fewer on a saturated network.
 
-**Answer.** Behind a limit on packets, a request now takes 2.7 to 4.0, and the same network carries about twice the load. Without a queue it still takes about 7, and [10 or more](#sparse-links-with-a-real-round-trip) on sparse links with a round trip of several milliseconds.
+**Answer.** Behind a limit on packets, a request now takes 2.7 to 4.0, and the same network carries about twice the load. Without a queue it still takes about 7, and 7.4 to 8.9 [on 300 machines](#the-count-on-300-machines) at a fifth of the design load. The benchmark's reports of 13 counted the wrong interface.
 
 ## A scale model
 
@@ -99,7 +99,7 @@ The differences in latency follow the steal of each run. Runs with and without t
 
 ## Sparse links with a real round trip
 
-At 400,000 IOPS, 300 machines sent 12.7 packets a request, and 60 machines with the same load for each sent 9.7 to 10.4. These are the totals of `ss -ti` on one of the 60, which was short of CPU:
+At 400,000 IOPS, the benchmark reported 12.7 packets a request on 300 machines, and 9.7 to 10.4 on 60 machines with the same load for each. [Those counts are too high](#the-count-on-300-machines). These are the totals of `ss -ti` on one of the 60, which was short of CPU:
 
 | Its sockets | Data segments | Pure ACKs | Retransmissions, all spurious |
 |---|---|---|---|
@@ -136,6 +136,39 @@ Neither gains alone. Linux leaves its interactive mode when a delayed ACK expire
 | A barrier that travels from one follower to the next | None | Three messages on three connections need six packets, like two exchanges, and take longer |
 | Barriers as datagrams that carry the link's byte offset | About 1.9, counted | Not built. It needs a second port, keys and a fallback, and gains nothing at 2 million IOPS, where ACKs already share packets |
 | No separate commit notices, fewer heartbeats or store positions | Under 0.2 together | Not worth a change |
+
+## The count on 300 machines
+
+With all of the above, the benchmark still reported 13.2 to 13.8 packets a request on 150 and 300 machines. The scale model did not reproduce that. Each column is one run of the release build with the applications' mix, on five busy Xeon cores.
+
+| Packets a request in the scale model | Round trip of 5.4 ms, tmpfs | 2.7 ms, disk | 3.3 ms with little jitter, disk |
+|---|---|---|---|
+| Commands, barriers, writes and their replies | 5.22 | 5.63 | 5.93 |
+| Pure ACKs of replies | 1.23 | 1.62 | 1.96 |
+| Pure ACKs of requests, of which about 0.4 belong to the last row | 0.91 | 0.96 | 1.04 |
+| Retransmissions | 0.15 | 0.21 | 0.19 |
+| Commit notices | 0.05 | 0.04 | 0.04 |
+| Heartbeats, store positions and Keep Alive, which follow the time and not the load | 1.12 | 0.98 | 0.97 |
+| Sum | 8.7 | 9.4 | 10.1 |
+
+**The benchmark counted loopback.** It took the interface with the most packets. These machines' tunnel relays inbound traffic over loopback, where each packet also gets an ACK. One of the 300 machines recorded its counters every 10 s:
+
+| That machine, packets a second | Loopback | The cluster's interface | Ratio | Packets a request: reported; divided by the ratio |
+|---|---|---|---|---|
+| Four runs at 400,000 IOPS | 14,155 to 17,870 | 7,839 to 10,226 | 1.75 to 1.83 | 13.2 to 13.8; **about 7.4** |
+| 1.66 million IOPS completed | 29,962 | 19,368 | 1.55 | 5.0; **about 3.2** |
+
+The last column applies one machine's ratio to the mean of all, so it is an estimate. The earlier reports from several machines have the same error, including their limit of about 30,000 packets a second. The benchmark now leaves loopback out on several machines.
+
+The same machine's sockets give a second count, from `ss -ti` at both ends of 10 s at 400,000 IOPS. It had less than the mean load, so its connections were sparser.
+
+| Packets for each exchange | Requests | Replies | Pure ACKs of replies | Of requests | Retransmitted requests | Sum |
+|---|---|---|---|---|---|---|
+| Its hosts' commands | 1.11 | 1 | 0.61 | 0.34 | 0.01 | 3.06 |
+| Its targets' links, two for each request | 1.04 | 1 | 0.71 | 0.16 | 0.02 | 2.92 |
+| A request | 3.2 | 3 | 2.0 | 0.6 | 0.05 | **8.9** |
+
+**Nothing more was removed.** Two of the three excess packets acknowledge a reply on a connection that then stays idle, which TCP requires after 40 ms at most. A longer ACK delay at all times would save the 0.6 ACKs of requests and a part of the others, and would make each lost packet cost 50 ms. It would gain only at light load, where packets are not the limit.
 
 ## Not covered
 
