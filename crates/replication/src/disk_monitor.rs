@@ -10,7 +10,7 @@ use crate::ReplicationConfig;
 
 /// The period over which the disk's throughput is measured.
 const WINDOW_DURATION: Duration = Duration::from_millis(200);
-/// How long an observation excuses a late reply.
+/// How long an observation counts as the cause of a late reply.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]

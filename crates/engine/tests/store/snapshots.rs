@@ -247,12 +247,7 @@ fn overwrite_of_a_block_whose_live_leaf_is_corrupt_marks_its_older_versions_as_l
     for operation in
         [build_write(0, 1, 8), build_write(0, 256, 8), Operation::Zero { first_block: 0, block_count: 256 }]
     {
-        let (disk, mut store) = create_store_with(1, build_config());
-        assert!(write_sequentially(&mut store, REPLICA, 1, 7));
-        let snapshot = create_snapshot(&mut store);
-        write_checkpoint(&mut store);
-        erase_block(&disk, &store.locate_block(REPLICA, 0).unwrap().leaf);
-        store.evict_caches();
+        let (disk, mut store, snapshot) = create_store_with_lost_leaf();
         commit_operation(&mut store, REPLICA, operation);
         assert_eq!(read_snapshot_block(&mut store, snapshot, 0), Value::Corrupt);
         write_checkpoint(&mut store);
@@ -264,14 +259,20 @@ fn overwrite_of_a_block_whose_live_leaf_is_corrupt_marks_its_older_versions_as_l
     }
 }
 
-#[test]
-fn scan_reports_lost_versions_only_if_it_starts_below_their_stamps() {
+/// Returns a store with one snapshot, whose first leaf is unreadable.
+fn create_store_with_lost_leaf() -> (MemoryDisk, Store, SequenceNumber) {
     let (disk, mut store) = create_store_with(1, build_config());
     assert!(write_sequentially(&mut store, REPLICA, 1, 7));
     let snapshot = create_snapshot(&mut store);
     write_checkpoint(&mut store);
     erase_block(&disk, &store.locate_block(REPLICA, 0).unwrap().leaf);
     store.evict_caches();
+    (disk, store, snapshot)
+}
+
+#[test]
+fn scan_reports_lost_versions_only_if_it_starts_below_their_stamps() {
+    let (disk, mut store, snapshot) = create_store_with_lost_leaf();
     commit_operation(&mut store, REPLICA, build_write(0, 256, 8));
     create_snapshot(&mut store);
     write_checkpoint(&mut store);
@@ -285,12 +286,7 @@ fn scan_reports_lost_versions_only_if_it_starts_below_their_stamps() {
 
 #[test]
 fn later_write_to_a_lost_leaf_does_not_raise_the_stamps_of_its_other_blocks() {
-    let (disk, mut store) = create_store_with(1, build_config());
-    assert!(write_sequentially(&mut store, REPLICA, 1, 7));
-    let first_snapshot = create_snapshot(&mut store);
-    write_checkpoint(&mut store);
-    erase_block(&disk, &store.locate_block(REPLICA, 0).unwrap().leaf);
-    store.evict_caches();
+    let (disk, mut store, first_snapshot) = create_store_with_lost_leaf();
     commit_write(&mut store, REPLICA, 0, 8);
     let second_snapshot = create_snapshot(&mut store);
     write_checkpoint(&mut store);

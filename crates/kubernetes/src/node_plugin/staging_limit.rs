@@ -56,7 +56,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn hung_calls_give_up_their_permits_and_continue() {
+    async fn hung_calls_release_their_permits_and_continue() {
         let limit = StagingLimit { permit_lifetime: Duration::from_millis(1), ..Default::default() };
         let barrier = Barrier::new(MAX_CONCURRENT_COUNT + 1);
         let calls = join_all((0..=MAX_CONCURRENT_COUNT).map(|_| limit.run_call(barrier.wait())));

@@ -90,7 +90,7 @@ impl StoreDriver {
             } else if let Some(timeout) = store.get_timeout() {
                 std::thread::sleep(timeout);
             } else {
-                bail!("the store cannot finish its writes");
+                bail!("the store has unfinished writes at shutdown, but no disk request or timer is pending");
             }
         }
     }

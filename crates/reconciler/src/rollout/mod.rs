@@ -324,7 +324,7 @@ impl Pass<'_> {
             return self.prepare_next_wave(rollout);
         }
         window::record_wave_end(self.cluster, rollout);
-        // Until this pass has removed its labels, the gate would excuse the wave that has just ended.
+        // Until this pass has removed its labels, the gate would exempt the wave that has just ended.
         if !self.cluster.rollouts[&rollout.id].has_wave_in_progress() {
             self.start_next_wave(rollout);
         }

@@ -236,22 +236,27 @@ fn versions_that_are_lost_with_a_live_leaf_are_copied_from_another_replica() {
     });
 }
 
+/// Destroys the first leaf of nodes 0 and 1, overwrites its blocks, and resyncs the stale node 2.
+fn resync_after_losing_versions(world: &mut World) -> Outcome {
+    for node in 0..2 {
+        let leaf = world.locate_block(node, 0).leaf;
+        corrupt_page(world, node, &leaf);
+    }
+    write_blocks(world, 0..BLOCK_COUNT)?;
+    world.run_for(seconds(15))?;
+    world.start_node(2);
+    wait_for_role(world, 2, Role::InSync)?;
+    world.run_for(seconds(1))?;
+    world.compare_replica_contents()
+}
+
 #[test]
 fn copy_passes_on_that_its_source_has_lost_a_version() {
     check_snapshot_safeguards(&[Safeguard::LostVersions], |world| {
         make_node_2_stale(world)?;
         write_blocks(world, 0..BLOCK_COUNT)?;
         world.create_snapshot("snapshot")?;
-        for node in 0..2 {
-            let leaf = world.locate_block(node, 0).leaf;
-            corrupt_page(world, node, &leaf);
-        }
-        write_blocks(world, 0..BLOCK_COUNT)?;
-        world.run_for(seconds(15))?;
-        world.start_node(2);
-        wait_for_role(world, 2, Role::InSync)?;
-        world.run_for(seconds(1))?;
-        world.compare_replica_contents()?;
+        resync_after_losing_versions(world)?;
         world.delete_snapshot("snapshot")
     });
 }
@@ -290,16 +295,7 @@ fn snapshot_from_before_a_gap_stays_intact_although_every_source_has_lost_versio
         make_node_2_stale(world)?;
         write_blocks(world, 0..4)?;
         world.create_snapshot("during")?;
-        for node in 0..2 {
-            let leaf = world.locate_block(node, 0).leaf;
-            corrupt_page(world, node, &leaf);
-        }
-        write_blocks(world, 0..BLOCK_COUNT)?;
-        world.run_for(seconds(15))?;
-        world.start_node(2);
-        wait_for_role(world, 2, Role::InSync)?;
-        world.run_for(seconds(1))?;
-        world.compare_replica_contents()?;
+        resync_after_losing_versions(world)?;
         world.delete_snapshot("during")?;
         world.submit_verification();
         world.wait_for_intact_snapshots()

@@ -235,3 +235,13 @@ impl Drop for Workspace {
         }
     }
 }
+
+/// Runs the Bash `script` as root of a new network namespace, with the executable and `paths` as its arguments.
+pub fn run_in_network_namespace(script: &str, paths: &[&Path]) {
+    let output = std::process::Command::new("unshare")
+        .args(["--map-root-user", "--net", "bash", "-euo", "pipefail", "-xc", script, "bash", BINARY])
+        .args(paths)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
