@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::process::{Child, Command};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use voldrain_bench::{LoadOptions, VerifiedLoad};
@@ -49,11 +50,23 @@ impl Outcome {
     }
 }
 
-pub async fn wait_for_outcome(child: Child) -> Outcome {
-    let output =
-        tokio::time::timeout(TIMEOUT, child.wait_with_output()).await.expect("the command hangs").unwrap();
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    Outcome { exit_code: output.status.code(), stdout, stderr }
+async fn read_pipe(pipe: Option<impl AsyncRead + Unpin>, buffer: &mut Vec<u8>) {
+    if let Some(mut pipe) = pipe {
+        pipe.read_to_end(buffer).await.unwrap();
+    }
+}
+
+pub async fn wait_for_outcome(mut child: Child) -> Outcome {
+    let (mut stdout, mut stderr) = (Vec::new(), Vec::new());
+    let (stdout_pipe, stderr_pipe) = (child.stdout.take(), child.stderr.take());
+    let result = tokio::time::timeout(TIMEOUT, async {
+        tokio::join!(child.wait(), read_pipe(stdout_pipe, &mut stdout), read_pipe(stderr_pipe, &mut stderr)).0
+    })
+    .await;
+    let [stdout, stderr] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    let status =
+        result.unwrap_or_else(|_| panic!("the command did not exit within {TIMEOUT:?}:\n{stdout}{stderr}"));
+    Outcome { exit_code: status.unwrap().code(), stdout, stderr }
 }
 
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
