@@ -98,9 +98,9 @@ fn deep_queue_behind_a_low_rate_limit_resets_no_controller(kernel: Kernel) {
     fixture.connect_all("");
     let device = fixture.find_device("limited");
     // At the limit each job would take over a minute. The large writes also exceed their namespace's memory.
-    // The timeout is lowered from 30 s to 10 s.
+    // The timeout is lowered from 30 s to 15 s, just above the 14.5 s at which a node returns a started write.
     let output = fixture.guest.run(&format!(
-        "for file in /sys/class/nvme/*/nvme*n*/queue/io_timeout; do echo 10000 >$file; done
+        "for file in /sys/class/nvme/*/nvme*n*/queue/io_timeout; do echo 15000 >$file; done
          fio --filename={device} --direct=1 --ioengine=libaio --rw=write --output-format=json --eta=never \
              --name=small --bs=4k --size=400k --iodepth=100 --name=large --offset=1m --bs=1m --size=64m --iodepth=64 \
              --name=sustained --stonewall --offset=65m --bs=4k --rw=randwrite --size=2m --iodepth=128"
