@@ -37,4 +37,7 @@ One run of each, in seconds, on a loaded machine (Xeon at 2.1 GHz, steal not rec
 | `erms=off`, `init_on_alloc=0`, `norandmaps` | 0.9 | 0.5 | 0.7 | 34 |
 
 The last two rows ran together at a higher load than the first two. With randomized addresses, QEMU translates the C library again for each process. The guests now run with `erms=off` and `norandmaps`.
-Neither changes the order or the content of a guest's requests. Disabling SMAP, protection keys, AVX, preemption or the second CPU gained nothing measurable.
+Neither changes the order or the content of a guest's requests. Disabling SMAP, protection keys, AVX, preemption or the second CPU gained nothing measurable here.
+
+AVX is disabled for another reason. 20,000 rounds of OpenSSL's PBKDF2 took 1.49 s with it and 0.67 s without, and the rig's encrypted volumes need ten times as many for each use of their passphrase.
+On an overloaded machine, staging one took 100 s, close to the kubelet's timeout of two minutes.
