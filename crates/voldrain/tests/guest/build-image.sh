@@ -72,17 +72,6 @@ INIT
 rm -rf script-hash build packages qemu
 unpack_packages build/busybox busybox-static
 unpack_with_dependencies qemu qemu-system-x86
-cat >run-qemu <<'SCRIPT'
-#!/bin/sh
-# Starts a guest from this directory, with the libraries that were unpacked beside QEMU.
-# Multi-threaded emulation occasionally crashes a kernel that patches its code, as nvme-tcp makes it do.
-QEMU_MODULE_DIR=qemu/usr/lib/x86_64-linux-gnu/qemu exec qemu/lib/x86_64-linux-gnu/ld-linux-x86-64.so.2 \
-    --library-path qemu/lib/x86_64-linux-gnu:qemu/usr/lib/x86_64-linux-gnu \
-    qemu/usr/bin/qemu-system-x86_64 -L qemu/usr/share/qemu -L qemu/usr/share/seabios \
-    -accel tcg,thread=single -cpu max,la57=off -smp 2 -nodefaults -display none -no-reboot \
-    -drive file=root.img,format=raw,if=virtio,snapshot=on "$@"
-SCRIPT
-chmod +x run-qemu
 build_kernel 6.1 linux-image-amd64
 build_kernel 6.12 linux-image-6.12-amd64
 build_root_disk
