@@ -144,6 +144,12 @@ pub struct NodeArgs {
     #[serde(default, with = "humantime_serde")]
     pub busy_poll: Option<Duration>,
 
+    /// Whether the data path's threads submit small batches of disk requests themselves [default: true]
+    // That saves about 14% of the CPU time. Turn it off if the p99 matters more on a disk with one hardware queue.
+    // See journal/disk-submission.md.
+    #[arg(long, value_name = "BOOL")]
+    pub inline_submission: Option<bool>,
+
     /// The scheduler time slice of the data path's threads, from 100us to 100ms. It needs Linux 6.12
     /// [default: the kernel's]
     // 100us halves p99.9 beside other busy threads. It is off because it costs up to 6% more CPU. Turn
@@ -199,6 +205,7 @@ pub(crate) struct NodeConfig {
     pub buffer_memory_bytes: usize,
     pub move_bandwidth: Option<ByteSize>,
     pub busy_poll: Duration,
+    pub has_inline_submission: bool,
     pub time_slice: Option<Duration>,
     pub disk: DiskConfig,
     pub backup: ServiceConfig,
@@ -315,6 +322,7 @@ impl NodeConfig {
                 .unwrap_or(fit_default(MIN_BUFFER_MEMORY, DEFAULT_BUFFER_MEMORY))
                 .as_u64() as usize,
             busy_poll: get_setting!(busy_poll).unwrap_or_default(),
+            has_inline_submission: get_setting!(inline_submission).unwrap_or(true),
             time_slice: get_setting!(time_slice),
         };
         config.validate()?;

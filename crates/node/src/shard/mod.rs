@@ -248,9 +248,9 @@ fn start_workers(
             notifier,
         )?;
         let standby = Arc::new(Standby::new());
-        for worker in
-            [Some(Box::new(worker))].into_iter().chain(LocalSubmitter::is_available().then_some(None))
-        {
+        // A worker without a standby leaves all submissions to the stores' threads.
+        let has_standby = config.has_inline_submission && LocalSubmitter::is_available();
+        for worker in [Some(Box::new(worker))].into_iter().chain(has_standby.then_some(None)) {
             let standby = standby.clone();
             std::thread::Builder::new().name(format!("shards-{index}")).spawn(move || {
                 if let Err(error) = voldrain_disk_io::mark_thread_as_io_flusher() {
