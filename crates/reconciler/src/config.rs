@@ -64,6 +64,8 @@ pub enum Safeguard {
     ReportCounter,
     InSyncDrop,
     UncertainCopy,
+    OutdatedSuccessor,
+    DeltaForRepair,
 }
 
 impl Config {

@@ -74,6 +74,8 @@ pub enum Safeguard {
     NonEmptyAnswers,
     /// I9: a log is chosen only beside a complete member that has all the entries which the others have committed.
     CompleteCandidate,
+    /// I9: the replicas of an old disk that `replace node` accepts are incomplete. The reconciler has it.
+    OutdatedSuccessor,
     /// I9: a member is trusted only with every acknowledged entry.
     InSyncTrust,
     /// I11: an inherited lagging member is readmitted only with the first entry of the epoch.
@@ -102,6 +104,8 @@ pub enum Safeguard {
     LostStamps,
     /// The repair of a snapshot also asks the deltas.
     DeltaVersions,
+    /// No delta is removed while a replica repairs its snapshots. The reconciler has it.
+    DeltaForRepair,
     /// A repair that is ahead of the log marks the blocks whose versions a snapshot in between may need.
     RepairAheadOfSnapshot,
     /// A replica releases the snapshots that the source of a copy has released.

@@ -175,6 +175,8 @@ fn find_reconciler_safeguard(safeguard: Safeguard) -> Option<voldrain_reconciler
         Safeguard::ReportCounter => voldrain_reconciler::Safeguard::ReportCounter,
         Safeguard::InSyncDrop => voldrain_reconciler::Safeguard::InSyncDrop,
         Safeguard::UncertainCopy => voldrain_reconciler::Safeguard::UncertainCopy,
+        Safeguard::OutdatedSuccessor => voldrain_reconciler::Safeguard::OutdatedSuccessor,
+        Safeguard::DeltaForRepair => voldrain_reconciler::Safeguard::DeltaForRepair,
         _ => return None,
     })
 }

@@ -168,7 +168,13 @@ impl DiskAdmission {
         if claim.id != disk.identity.id {
             self.abandon_disk(cluster, actor, id, disk, accepts_data_loss)?;
         }
-        reset_positions(cluster, id, DiskKey::Additional(claim.id), &claim, accepts_data_loss);
+        let shard_count = cluster.nodes[&id].record.shard_count;
+        reset_positions(
+            cluster,
+            (id, DiskKey::Additional(claim.id)),
+            (&claim, shard_count),
+            accepts_data_loss,
+        );
         cluster.update_node(id, |record| {
             record_disk(&mut record.disks, path, &claim);
             record.has_unverified_disk |= claim.origin != DiskOrigin::Empty;

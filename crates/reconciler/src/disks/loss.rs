@@ -3,6 +3,7 @@
 use voldrain_api::{ApiError, ErrorKind, VolumeHealth};
 use voldrain_types::{DiskKey, Member, NodeId, TargetPhase};
 
+use crate::Safeguard;
 use crate::rollback::cold_start::describe_missing_witnesses;
 use crate::state::{ClusterState, Volume};
 
@@ -38,6 +39,44 @@ impl DiskLoss {
         })
     }
 
+    /// Whether the replica of `volume` has acknowledged nothing since an earlier copy of its disk was started.
+    fn is_replica_unused(self, cluster: &ClusterState, volume: &Volume) -> bool {
+        let record = volume.get_record();
+        record.find_member(self.node).is_some_and(|member| {
+            cluster.nodes[&self.node].observed.incomplete_replicas.contains(&member.replica)
+                || volume.stored.unused_epoch == Some(record.epoch)
+        })
+    }
+
+    /// Returns a volume that requires a replica on these disks, which may have acknowledged a write that a later
+    /// successor lacks.
+    pub fn find_served_volume(self, cluster: &ClusterState) -> Option<&Volume> {
+        self.iter_volumes(cluster).find(|volume| {
+            let record = volume.get_record();
+            record.is_initialized()
+                && record.iter_required_members().any(|member| member.node == self.node)
+                && !self.is_replica_unused(cluster, volume)
+        })
+    }
+
+    /// Returns why a later successor can be neither marked as outdated nor trusted. The mark covers a whole store.
+    fn find_successor_conflict(self, cluster: &ClusterState) -> Option<String> {
+        let is_checked =
+            self.has_later_successor && cluster.config.has_safeguard(Safeguard::OutdatedSuccessor);
+        let served = self.find_served_volume(cluster).filter(|_| is_checked)?;
+        let as_outdated = Self { has_later_successor: false, ..self };
+        let waiting = self
+            .iter_volumes(cluster)
+            .find(|volume| as_outdated.find_volume_risk(cluster, volume).is_some())?;
+        Some(format!(
+            "volume {} needs the offered disk of node {}, but volume {} still requires its replica on the recorded \
+             disk, which may have later writes",
+            waiting.get_record().name,
+            cluster.get_node_name(self.node),
+            served.get_record().name
+        ))
+    }
+
     /// Returns why the other members of `volume` are not proven to hold every write.
     fn find_volume_risk(self, cluster: &ClusterState, volume: &Volume) -> Option<String> {
         let record = volume.get_record();
@@ -48,12 +87,7 @@ impl DiskLoss {
             cluster.may_lack_records_of_other_nodes(self.node)
                 || cluster.may_have_single_copy_writes(volume) && !cluster.nodes[&self.node].has_reported()
         };
-        // Such a replica has acknowledged nothing since the copy was started.
-        let incomplete_replicas = &cluster.nodes[&self.node].observed.incomplete_replicas;
-        let is_unused = |member: &Member| {
-            incomplete_replicas.contains(&member.replica) || volume.stored.unused_epoch == Some(record.epoch)
-        };
-        if self.has_later_successor && record.find_member(self.node).is_some_and(is_unused) {
+        if self.has_later_successor && self.is_replica_unused(cluster, volume) {
             None
         } else if cluster.is_unconfirmed(record.id) && may_be_outdated() {
             Some(format!("{}, so its record may be outdated", cluster.record.history.describe_rollback()))
@@ -93,7 +127,7 @@ impl DiskLoss {
         let risks = Vec::from_iter(self.iter_volumes(cluster).filter_map(|volume| {
             Some((volume.get_record().name.as_str(), self.find_volume_risk(cluster, volume)?))
         }));
-        let (name, cause) = risks.first()?;
+        let Some((name, cause)) = risks.first() else { return self.find_successor_conflict(cluster) };
         let listed = Vec::from_iter(risks.iter().take(MAX_LISTED_VOLUMES).map(|(name, _)| *name)).join(", ");
         let ellipsis = if risks.len() > MAX_LISTED_VOLUMES { ", ..." } else { "" };
         Some(format!(

@@ -3,6 +3,9 @@
 //! A replacement deletes nothing and changes no volume record. The successor opens the same replicas,
 //! empty or old, and they catch up. That is safe while each volume has a current copy elsewhere and at
 //! most one of its required members is old, so anything else needs `accept_data_loss`.
+//!
+//! That copy can fail before the catch-up. So an old successor is made to miss its store positions, and its replicas
+//! then prove nothing about acknowledged writes.
 
 use voldrain_api::{self as api, ApiError, ErrorKind, ReplacementOutcome};
 use voldrain_types::control::Hello;
@@ -11,9 +14,10 @@ use voldrain_types::{DiskClaim, DiskKey, DiskOrigin, NodeId};
 use super::claims::{Mismatch, check_claims};
 use super::loss::DiskLoss;
 use super::{DiskAdmission, find_disk_owner, is_accepted};
+use crate::Safeguard;
 use crate::absent_targets::check_disk_unused;
 use crate::min_positions::forget_min_positions;
-use crate::state::{ClusterState, Connection, Liveness, Node, Volume};
+use crate::state::{ClusterState, Connection, Liveness, Node, UNREACHABLE_FRAME_END, Volume};
 
 /// The answer to `replace node`.
 pub(crate) enum Replacement {
@@ -132,21 +136,31 @@ pub fn can_replace_ephemeral_disks(cluster: &ClusterState, id: NodeId, hello: &H
         && DiskLoss::of_node(id).is_harmless(cluster)
 }
 
-/// Sets the positions that `claim` must have reached to serve as `disk`. Call it before `claim` is recorded.
+/// Sets the positions that the `shard_count` stores of `claim` must have reached to serve as `disk`. Call it before
+/// `claim` is recorded.
 pub(super) fn reset_positions(
     cluster: &mut ClusterState,
-    id: NodeId,
-    disk: DiskKey,
-    claim: &DiskClaim,
+    (id, disk): (NodeId, DiskKey),
+    (claim, shard_count): (&DiskClaim, u16),
     accepts_data_loss: bool,
 ) {
     if accepts_data_loss {
         forget_min_positions(cluster, id, disk);
-        return cluster.reset_store_positions(id, claim, &[]);
+        return cluster.reset_store_positions(id, claim, shard_count, |_| 0);
     }
     let missed_positions = cluster.list_missed_positions(id, claim);
-    if !missed_positions.is_empty() {
-        cluster.reset_store_positions(id, claim, &missed_positions);
+    // The data of another cluster is set aside.
+    let has_data = claim.origin != DiskOrigin::Empty
+        && claim.get_cluster().is_none_or(|cluster_id| cluster_id == cluster.record.id);
+    let may_be_outdated =
+        missed_positions.is_empty() || DiskLoss::of_disk(id, disk).find_served_volume(cluster).is_some();
+    if has_data && may_be_outdated && cluster.config.has_safeguard(Safeguard::OutdatedSuccessor) {
+        cluster.reset_store_positions(id, claim, shard_count, |_| UNREACHABLE_FRAME_END);
+    } else if !missed_positions.is_empty() {
+        cluster.reset_store_positions(id, claim, shard_count, |shard_index| {
+            let missed = missed_positions.iter().find(|position| position.shard_index == shard_index);
+            missed.map_or(0, |position| position.frame_end)
+        });
     }
 }
 
@@ -163,8 +177,9 @@ pub fn supersede_disks(
         && (node.observed.is_predecessor_stopped || !node.record.has_unverified_disk);
     cluster.observe_node(id).is_predecessor_stopped = is_predecessor_stopped;
     cluster.record_abandoned_inventory(id);
-    for claim in successor.iter().flat_map(|hello| &hello.disks) {
-        reset_positions(cluster, id, DiskKey::DataDirectory, claim, accepts_data_loss);
+    for claim in successor.iter().flat_map(|hello| hello.disks.iter().map(|claim| (claim, hello.shard_count)))
+    {
+        reset_positions(cluster, (id, DiskKey::DataDirectory), claim, accepts_data_loss);
     }
     if successor.is_none() {
         forget_min_positions(cluster, id, DiskKey::DataDirectory);

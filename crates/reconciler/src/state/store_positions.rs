@@ -14,6 +14,8 @@ use crate::RecordKey;
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 /// Lengthens that time in a large cluster, which then writes at most 100 records a second.
 const WRITE_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
+/// The position of an accepted disk that may be outdated. Every store misses it, and so marks its replicas.
+pub(crate) const UNREACHABLE_FRAME_END: u64 = u64::MAX;
 
 /// Keeps the missed positions in the record while a replica may wait for the latest disk, because the image's next run
 /// misses none. Returns whether the record has changed.
@@ -104,24 +106,33 @@ impl ClusterState {
         for position in &node.observed.statistics.missed_store_positions {
             merge_store_position(&mut missed, *position);
         }
-        let has_forked_earlier =
-            |position: &StorePosition| claim.get_generation() <= Some(position.generation);
-        missed.into_iter().filter(|position| position.disk == claim.id).filter(has_forked_earlier).collect()
+        missed.retain(|position| {
+            position.disk == claim.id
+                && position.frame_end != UNREACHABLE_FRAME_END
+                && claim.get_generation() <= Some(position.generation)
+        });
+        missed
     }
 
-    /// Supersedes the positions of the disk of `claim` by `required`. Call it before that copy of it is recorded.
-    pub fn reset_store_positions(&mut self, id: NodeId, claim: &DiskClaim, required: &[StorePosition]) {
+    /// Supersedes the positions of the disk of `claim` by `get_frame_end` of each shard index. Call it before that copy
+    /// of it is recorded.
+    pub fn reset_store_positions(
+        &mut self,
+        id: NodeId,
+        claim: &DiskClaim,
+        shard_count: u16,
+        get_frame_end: impl Fn(u16) -> u64,
+    ) {
         self.update_node(id, |record| {
             record.disks.last_generation = record.disks.last_generation.next();
             record.missed_store_positions.retain(|position| position.disk != claim.id);
-            for shard_index in 0..record.shard_count {
-                let required = required.iter().find(|position| position.shard_index == shard_index);
+            for shard_index in 0..shard_count {
                 let position = StorePosition {
                     node: id,
                     disk: claim.id,
                     shard_index,
                     generation: record.disks.last_generation,
-                    frame_end: required.map_or(0, |position| position.frame_end),
+                    frame_end: get_frame_end(shard_index),
                 };
                 merge_store_position(&mut record.store_positions, position);
             }

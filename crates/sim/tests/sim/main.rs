@@ -1,5 +1,6 @@
 //! Simulator tests. They are one binary so that they link once.
 
+mod accepted_disks;
 mod backfill;
 mod bad_sectors;
 mod catch_up_time;

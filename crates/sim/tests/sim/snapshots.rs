@@ -185,7 +185,7 @@ fn version_that_is_corrupt_on_the_only_full_replica_is_copied_from_the_delta() {
 
 #[test]
 fn delta_stays_until_a_repair_that_outlasts_the_catch_up_has_asked_it() {
-    check_snapshot_script(|world| {
+    let script = |world: &mut World| {
         world.drain(&[1, 2], true)?;
         world.wait_for_node_state(&[1, 2], voldrain_api::NodeState::Retired)?;
         write_blocks(world, 0..BLOCK_COUNT)?;
@@ -204,7 +204,13 @@ fn delta_stays_until_a_repair_that_outlasts_the_catch_up_has_asked_it() {
         world.wait_for_intact_snapshots()?;
         assert_eq!(world.get_volume(0).unwrap().replicas.len(), 3, "the delta is never removed");
         Ok(())
+    };
+    check_snapshot_script(script);
+    let is_exposed = (0..SCRIPT_SEED_COUNT).any(|seed| {
+        run_script(create_snapshot_settings(seed, Some(Safeguard::DeltaForRepair)), script)
+            .is_err_and(|failure| failure.message.contains("a snapshot stays corrupt"))
     });
+    assert!(is_exposed, "the script passes without DeltaForRepair");
 }
 
 #[test]
