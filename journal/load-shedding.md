@@ -91,7 +91,8 @@ Failure detection had 3,200 lines and 124 constants in 19 files, without unit te
 - **That nodes without waits have room.** In a fleet of three, every volume waits for the slowest node, and two nodes shed load under a uniform overload. Below six nodes the round trips must stand out too. Three nodes also do the same work, so chance decided whether one counted as overloaded, and it shed replicas after 2 to 5 s in the simulator. It now keeps them, and paces its volumes.
 - **That failed links exclude a node.** They keep the replicas that targets still reach, so such a node must shed load too.
 - **A switchover needs the slow node's reports.** Behind a queue of 1 s they call the other members failed, and the targets leave only by the failover for failed links.
-- **A drain whose only destination is a shed replica moves the target there.** With three nodes of ten retiring beside one at 3 Mbit/s, that paused a volume for 8.8 s. The alternative is a whole copy.
+- **That a drain should take back a shed replica that is its only destination,** to save a whole copy. With three nodes of ten retiring beside one at 3 Mbit/s, that paused a volume for 8.8 s. In the simulator, beside a node with a quarter of
+  the bandwidth that it needs, the drain raised the longest request from 46 ms to 12.7 s. It now copies the volume, and that request takes 0.18 s. The cost is the copy's time, for the volumes that have two replicas in a wave and the third shed. Upgrade groups leave none.
 - **Hosts on a slow machine** gain only what its node sheds.
 
 ## The rules of release 0.5.0

@@ -81,7 +81,11 @@ pub fn forecast_drain(cluster: &ClusterState, wave: &[NodeId], should_retire: bo
                 candidates.push((id, [delta.node].into_iter().collect()));
                 forecast.copies.push(id);
             } else {
-                cause = Some(BlockerCause::NoDestination);
+                let mut members = record.members.iter().filter(|member| !wave.contains(&member.node));
+                let shed_member = members.find(|member| cluster.is_member_shed(volume, member));
+                cause = Some(shed_member.map_or(BlockerCause::NoDestination, |member| {
+                    BlockerCause::WaitingForResync(member.node)
+                }));
             }
         }
         let is_leaving =

@@ -53,6 +53,7 @@ pub fn find_move_blocker(
             && !is_excluded(member.node)
             && cluster.nodes[&member.node].may_become_schedulable()
             && !volume.has_storage_failed(member)
+            && !cluster.is_member_shed(volume, member)
     };
     let candidates = record.members.iter().filter(is_candidate);
     let Some(member) = candidates

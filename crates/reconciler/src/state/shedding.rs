@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use voldrain_types::{Member, NodeId, RunId, Timestamp, VolumeId};
+use voldrain_types::{Member, NodeId, Role, RunId, Timestamp, VolumeId};
 
 use super::{ClusterState, Node, Volume};
 
@@ -97,19 +97,26 @@ impl ClusterState {
         self.work.has_new_failure = true;
     }
 
-    /// Whether `volume` does without its `member`, whose node cannot carry that load. A drain gets the member back if
-    /// the target has no other destination.
+    /// Whether the node of `member` cannot carry the load of `volume`.
+    pub fn is_volume_shed_by(&self, volume: &Volume, member: &Member) -> bool {
+        let shedding = self.nodes[&member.node].get_shedding();
+        shedding.is_some_and(|shedding| shedding.shed_volumes.contains_key(&volume.get_record().id))
+    }
+
+    /// Whether `volume` does without its `member`, whose node cannot carry that load. A drain gets the member back only
+    /// if the target has no other destination, and no node can take a new replica.
     pub fn is_member_shed(&self, volume: &Volume, member: &Member) -> bool {
         let record = volume.get_record();
-        let is_listed = |member: &Member| {
-            let shedding = self.nodes[&member.node].get_shedding();
-            shedding.is_some_and(|shedding| shedding.shed_volumes.contains_key(&record.id))
-        };
         let is_destination = |other: &Member| {
-            other.is_full() && self.nodes[&other.node].may_become_schedulable() && !is_listed(other)
+            other.is_full()
+                && self.nodes[&other.node].may_become_schedulable()
+                && !self.is_volume_shed_by(volume, other)
         };
-        is_listed(member)
-            && member.node != record.target_node
-            && (!self.nodes[&record.target_node].is_draining() || record.members.iter().any(is_destination))
+        let is_last_resort = || {
+            self.nodes[&record.target_node].is_draining()
+                && (volume.placement_failure.for_replica || member.role == Role::InSync)
+                && !record.members.iter().any(is_destination)
+        };
+        self.is_volume_shed_by(volume, member) && member.node != record.target_node && !is_last_resort()
     }
 }

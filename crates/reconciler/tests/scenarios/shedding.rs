@@ -195,6 +195,23 @@ fn wait_for_a_node_names_its_shed_replicas_once_nothing_else_remains() {
 }
 
 #[test]
+fn drain_takes_back_a_shed_replica_only_if_no_node_can_take_a_copy() {
+    for has_free_node in [true, false] {
+        let mut model = create_cluster(Config::default());
+        model.create_volumes(vec![build_spec("volume", &[1, 2, 0])]);
+        saturate_node(&mut model, 0, 5);
+        model.nodes[0].total_wait = 10 * SECOND;
+        if !has_free_node {
+            model.cordon(&Vec::from_iter(3..10), "full");
+        }
+        model.drain(&[1, 2], "patch", false);
+        let is_moved = |model: &Model| ![1, 2].map(get_name).contains(&model.get_volume().target_node);
+        model.wait_until("the move", is_moved);
+        assert_eq!(model.get_volume().target_node != get_name(0), has_free_node);
+    }
+}
+
+#[test]
 fn node_that_starts_to_shed_replicas_after_its_restart_holds_the_rollout() {
     let mut model = create_cluster(Config::default());
     model.execute(Command::StartRollout(build_request(1, Default::default()))).unwrap();

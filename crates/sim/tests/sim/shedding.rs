@@ -143,6 +143,19 @@ fn drain_completes_beside_a_node_that_sheds_load() -> Outcome {
 }
 
 #[test]
+fn drain_copies_a_volume_whose_only_destination_has_shed_it() -> Outcome {
+    let mut fleet = start_fleet(true)?;
+    fleet.set_capacity(0, 25);
+    fleet.offer_load(12)?;
+    fleet.world.drain(&[11, 10], true)?;
+    let latency = fleet.offer_load(10)?;
+    assert!(latency < seconds(1), "a request took {latency:?} during the drain");
+    assert_eq!([10, 11].map(|node| fleet.world.get_drain(node).unwrap().state), [NodeState::Retired; 2]);
+    fleet.world.uncordon(&[11, 10])?;
+    fleet.finish()
+}
+
+#[test]
 fn fleet_that_is_overloaded_everywhere_sheds_nothing() -> Outcome {
     let mut fleet = start_fleet(true)?;
     (0..NODE_COUNT).for_each(|node| fleet.set_capacity(node, 50 + 2 * node as u64));
