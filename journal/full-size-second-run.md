@@ -38,7 +38,7 @@ on the same machines within 14 minutes. Steal averaged 11 to 13%, against 18 to 
 | On disk | | 0.10 | 0.10 | 0.10 | 0.07 | 0.10 |
 | Waiting | | 1.50 | 1.51 | 1.58 | 0.95 | 1.56 |
 | Stolen | 0.82 of 5 | 0.52 | 0.48 | 0.45 | 0.45 | 0.44 |
-| Packets a request | | 13.2 | 13.5 | 13.4 | 5.0 | 13.8 |
+| Packets a request on loopback, which is [1.55 to 1.8 times the true count](packets.md) | | 13.2 | 13.5 | 13.4 | 5.0 | 13.8 |
 | Nodes that shed load at the end | | 29 | 18 | 17 | 57 | |
 
 A request's limit is two round trips: 7 ms, and 41 ms in overload. A request that is unsent after 5 s is dropped, so a p99 near 5 s is the backlog of the busiest volumes, whose rate exceeds their depth of 64 at this latency. In the rollout that
@@ -68,7 +68,7 @@ The rollout restarted the leader's machine. The node that was killed in its seco
 | No pause over 5 s | Missed in one run of five | All 20 longest pauses of that run were on the hosts of one machine, which had 62% steal. Its probe outside voldrain got no answer for 2.1 s, and the run's longest round trip took 7.8 s. The longest pause's three storage machines stalled for at most 24 ms, and its target reported no wait. That machine's node had shed its targets and two thirds of its replicas' load before, and shed the rest within the pause. The report still calls it the product's pause, because it is four times the stall. The hosts' own requests and that node's probably filled the machine's queue |
 | A pause of 1 s, or twice the machine's stall | Met in the run without demotion only | With seed 3, the five longest pauses were on targets of two slow machines, at 2.6 to 5.7 times their stalls. A node sheds its targets only after a second of saturation, and a target's wait cannot be masked before that |
 | A wave of 10 s | Met in four of nine waves | The last node's machine had 49 to 63% steal in four of the rollout's five waves, and 90% of the nodes needed 6 to 10 s. The drain is paced, and takes at least 1 s |
-| 2 million IOPS | 1.66 million, and 1.6 to 1.8 million in each 5 s | Sending took 46% of each machine, and computing 18%. The median round trip outside voldrain rose from 3.5 to 20 ms, and at 120 ms a request a volume's depth of 64 carries 530 IOPS, which the busiest volumes exceed. A request already takes 5.0 packets for its six messages |
+| 2 million IOPS | 1.66 million, and 1.6 to 1.8 million in each 5 s | Sending took 46% of each machine, and computing 18%. The median round trip outside voldrain rose from 3.5 to 20 ms, and at 120 ms a request a volume's depth of 64 carries 530 IOPS, which the busiest volumes exceed. A request already takes only about 3.2 packets for its six messages |
 | No failover without a fault | 2 under load, and 152 in one prefill | In that prefill, one node's links to 34 peers failed. That is lasting evidence by the rules, and its machine had 63% steal in the rollout |
 
 ## Findings
