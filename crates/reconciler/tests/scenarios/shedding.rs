@@ -240,3 +240,20 @@ fn new_volumes_get_no_target_on_a_node_that_sheds_load() {
         (0, switchover_count)
     );
 }
+
+#[test]
+fn drain_keeps_its_new_replica_when_the_only_free_node_sheds_it() {
+    let mut model = create_cluster(Config::default());
+    model.create_volumes(vec![build_spec("volume", &[1, 2, 3])]);
+    model.cordon(&Vec::from_iter(2..10), "full");
+    model.is_copying_stalled = true;
+    model.drain(&[1], "patch", false);
+    model.run_for(SECOND);
+    let rebuild_count = model.get_counters().rebuild_count;
+    saturate_node(&mut model, 0, 5);
+    model.nodes[0].total_wait = 10 * SECOND;
+    model.run_for(5 * SECOND);
+    assert_eq!(model.get_counters().rebuild_count, rebuild_count);
+    model.resume_copying();
+    model.wait_until("the move", |model| model.get_volume().target_node == get_name(0));
+}
