@@ -34,9 +34,29 @@
 
 The model believed that it could explain 27 of the 35 issues at the first reading. It could state a remedy for seven more, but not their whole trigger or effect. It could not explain one at all: the wait beside "incomplete logs" after a restored store.
 
-The seven were the rolled-back store, the disk images, the crash of the last full replica, the latest disks after outdated images, the network that carries few large writes, the power loss of a "small" cluster, and the late data of an abandoned connection. All eight are reworded after a comparison with their tests, and no second newcomer has read the new text. One sentence was misleading: the two spare nodes that a volume needs after its last full replica has crashed take a new replica and a delta, and not two deltas. The model read the tests of most other issues too, and found none that contradicts its explanation. It read no test for the shared disk, the growth, or the first two Kubernetes issues.
+The seven were the rolled-back store, the disk images, the crash of the last full replica, the latest disks after outdated images, the network that carries few large writes, the power loss of a "small" cluster, and the late data of an abandoned connection. All eight were reworded after a comparison with their tests, and [a second model](#a-second-reading) has read the new text. One sentence was misleading: the two spare nodes that a volume needs after its last full replica has crashed take a new replica and a delta, and not two deltas. The model read the tests of most other issues too, and found none that contradicts its explanation. It read no test for the shared disk, the growth, or the first two Kubernetes issues.
 
-## What could not be tried
+## A second reading
+
+Another model that had never seen the project read the known issues at 38981545, with the README, the glossary and the linked pages that concern them. It wrote down each issue's trigger, effect and remedy, and only then read the `should_panic` tests and the bug notes. It ran no test, and judged its own understanding.
+
+It could fully explain 24 of the 35 issues, and no test contradicted those explanations. The other eleven are reworded, and no newcomer has read that text:
+
+| Issues | What the text now says |
+|---|---|
+| The misplaced block, the rolled-back store, the disk images | Which conditions belong together, and in which order the events happen |
+| The crash of the last full replica, the wait after a restored store | Why the volume waits |
+| The unproven replica, the false clone conflict, the device that stays after a detach, the two clusters with one NQN | Which node, connection, agent or time interval is meant |
+| The network that carries few large writes | That packet loss or a shortage of CPU is a condition, and not an effect |
+| The corrupt log record of a delta | That the record holds the delta's start position. The former text named the record of its creation, whose loss no longer causes a full copy |
+
+Six of the eleven had been reworded after the first reading too. One more entry now says that both of its nodes belong to the same volume. The glossary is unchanged.
+
+Of the 53 `should_panic` tests, 47 show a known issue and six an [assumption](../docs/guarantees.md#assumptions), so no entry was missing. Four issues have no such test: the shared disk, the growth, the concurrent drains of etcd's machines, and `helm rollback`. Passing tests assert the growth's wait, and the Kubernetes rig has expected failures for the drains and for the rollback of an etcd member.
+
+Two questions remain. The manual does not say why a node must never be resumed from a snapshot of its memory. And the test of large writes only limits the bandwidth, so the entry's condition of packet loss or a shortage of CPU may be too narrow.
+
+## What the first model could not try
 
 - A Linux host, Kubernetes, S3, the installation on three machines, the Debian package, and the runbook's upgrade.
 - The runbook's addition of a node, because a local cluster has a fixed size. A deleted node did rejoin on an empty directory.
