@@ -252,10 +252,9 @@ impl RollbackRecovery {
                 defer_retirements(cluster, false);
                 self.phase = Phase::Running;
             }
+            // A node that joined after the backup is in no record, and may keep the store positions of the others.
             Phase::Collecting(wait)
-                if wait.has_expired(cluster.now)
-                    && (cluster.now >= self.reconnection_end
-                        || cluster.nodes.values().all(|node| wait.names.contains(&node.record.name))) =>
+                if wait.has_expired(cluster.now) && cluster.now >= self.reconnection_end =>
             {
                 self.phase = Phase::Running
             }

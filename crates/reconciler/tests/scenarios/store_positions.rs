@@ -80,14 +80,12 @@ fn restored_leader_that_has_just_started_admits_no_node_while_others_may_still_r
         model.run_for(3 * second);
         assert!(model.nodes[0].snapshot_run.is_none(), "the snapshot lacks the positions that node-2 has");
         model.change_node(2, |node| node.is_cut_off = !has_late_node_connected);
-        model.run_for(if has_late_node_connected { 2 * second } else { 4 * second });
+        model.run_for(4 * second);
         assert!(model.nodes[0].snapshot_run.is_some(), "node-0 has no snapshot");
     }
 }
 
-/// See docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the snapshot lacks the positions that node-3 has")]
 fn restored_leader_admits_no_node_while_one_that_joined_later_may_reconnect() {
     let second = Duration::from_secs(1);
     let config = Config { remaining_reconnection_delay: 6 * second, ..Config::default() };
@@ -105,4 +103,6 @@ fn restored_leader_admits_no_node_while_one_that_joined_later_may_reconnect() {
     (0..3).for_each(|index| model.start_node(index));
     model.run_for(3 * second);
     assert!(model.nodes[0].snapshot_run.is_none(), "the snapshot lacks the positions that node-3 has");
+    model.run_for(4 * second);
+    assert!(model.nodes[0].snapshot_run.is_some(), "node-0 has no snapshot");
 }
