@@ -18,6 +18,7 @@ const OVERLOAD_FACTOR: f64 = 10.0;
 const LIGHT_VOLUME_IOPS: f64 = 200.0;
 /// The time after an overload by which latency is expected to be normal.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MEASURED_GROUP: u8 = 0;
 const COMPETITOR_GROUP: u8 = 1;
 
@@ -161,7 +162,11 @@ impl Run<'_> {
         self.measure_step(shape, Some("start"), testbed.end_outage(active_outage, &options)).await?;
         self.measure_step(shape, Some("catch-up"), testbed.wait_until(Condition::NodesInSync { nodes }))
             .await?;
-        // The node's caches are still cold, and the requests that were due during its outage are discarded.
+        // Requests that were sent during the outage would set the p99. The node's caches stay almost cold.
+        self.set_workloads(&[], &[], MEASURED_GROUP).await?;
+        while self.load.get_progress().await?.0.in_flight_count > 0 {
+            sleep(PROGRESS_POLL_INTERVAL).await;
+        }
         self.set_workloads(workloads, &[], MEASURED_GROUP).await?;
         self.measure_period(shape, Some("afterwards")).await.map(drop)
     }
