@@ -91,6 +91,7 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Which thread submits disk I/O](disk-submission.md)
 - [Memory and metadata follow the stored data](map-memory.md)
 - [What limits the copies](copy-rates.md)
+- [The goals of 0.5.0 for recovery and snapshots](recovery-goals.md)
 
 ## The node
 

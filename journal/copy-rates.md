@@ -61,12 +61,40 @@ Data bypassed the log from runs of 256 KiB, and a copy beside hosts is at most t
 | Rebuild into an empty node | 46% | 10 and 1% |
 | Balancing | 41% | 4 and 2% |
 
-The rates of those runs cannot be compared with the others. The command lacked `--dir /dev/shm`, so the eight loop devices were in the temporary directory, probably on one virtual disk. The control p99 was 8 ms to 4.8 s, and the CPUs waited up to 1,289 s for the host's in the later runs. The rebuilds ran at 17 to 177 MB/s with either threshold. So the gain in MB/s is not measured, and the results above precede this change.
+The rates of those runs cannot be compared with the others. The command lacked `--dir /dev/shm`, so the eight loop devices were in the temporary directory, probably on one virtual disk. The control p99 was 8 ms to 4.8 s, and the CPUs waited up to 1,289 s for the host's in the later runs. The rebuilds ran at 17 to 177 MB/s with either threshold. The results above precede this change.
+
+## After that change
+
+Two virtual machines with 32 AMD EPYC cores ran builds with a temporary counter of the budget's rounds: the first 932d26bc, and the second that commit with some later fixes. Each cell has MB/s, and then the write p99 and its control in ms. A row's *wait* is how long the CPUs waited for the host's in its 1 to 3 minutes.
+
+| Machine, and wait | Catch-up | Rebuild, empty node | Rebuild, loaded node | Balancing of 6 GiB in 120 volumes |
+|---|---|---|---|---|
+| First, 48 s | 164: 4.2, 3.1 | 561: 5.4, 2.9 | 356: 6.1, 5.8 | 223: 3.6, 2.9 |
+| First, 223 s | 123: 5.0, 2.8 | 453: 12.0, 2.8 | 413: 4.0, 2.9 | No move |
+| First, 7 s | 67: 11.8, 3.9 | 501: 4.6, 2.8 | 428: 4.4, 2.9 | 80: 4.7, 2.7 |
+| Second, 232 s | 126: 4.5, 3.1<br>304 for 4.3 GiB: 8.9, 3.3 | | | |
+| Second, at most 4 s | 308: 4.6, 2.6<br>115 with one shard: 4.8, 3.2 | 500: 4.4, 2.9 | 371: 3.6, 2.6 | 310: 3.4, 2.6 |
+
+The first machine slowed down during its third row, for a reason that was not found. Its CPUs hardly waited, but the controls' p99 of its later runs was mostly 9 to 14 ms, and a catch-up with one shard had a p99 of 35 s in its control too. That did not recur on the second machine.
+The balancing without a move had a control p99 of 12 ms. A balancing omits a node that is degraded at the request, and the first node has every volume, which is the likely cause.
+
+| Attempt, each by itself | MB/s | Without it | Verdict |
+|---|---|---|---|
+| Bypass the log from 64 KiB, loaded node | 356 to 428 | 311, in one run after the first machine had slowed down | Kept. The logged share is 14 to 26% instead of 60%. A gain in rate is not shown, because the earlier build had 421 to 474 |
+| Twice the allowance on the p99, catch-up | 306 | 308 | No gain, because no host waits for the receiver |
+| The whole budget for balancing instead of three quarters | 316, 247 | 310 | No gain |
+| Copies of 512 KiB; a first window of 768 KiB; 16 installs; 12 moves | 84 to 163 | | Not usable: these ran after the first machine had slowed down |
+
+In the quiet runs the sources used 20 to 47% of their budgets. The receiver of a rebuild used 79 to 97% of its own, with a window of about 250 KiB, and its three shards were 68 to 77% busy. The empty node is paced too, because hosts wait for each replica that it has finished. Why it was faster in the earlier build was not established.
+
+**A wrong reading.** A scheduled verification of 450 volumes with 5 MB each ran at 4 MB/s. The schedule starts one comparison a second on a node, so that was the size of a volume. With 128 MiB each it ran at 130 MB/s.
+
+On a third such machine, four nodes at 5,000 IOPS shared one virtio disk under ext4, once. fio wrote 1,599 MB/s to it in sequence, and in blocks of 4 KiB it wrote 294 and read 312. A catch-up ran at 95 MB/s with a write p99 of 38 ms (control: 8), and a loaded rebuild at 268 with 48 ms (control: 154).
 
 ## What stands in the way
 
 - **One shard** cannot take 250 MB/s of scattered blocks or 800 of a rebuild beside 6,000 writes a second. A node has one shard for every 8 cores.
 - **A received byte is copied five times:** from the socket, twice in rustls, into the link's buffer and into an aligned one. That is the largest part of a rebuild's profile. rustls's unbuffered interface would save two.
-- **A loaded destination is at the bound on p99** at about 450 MB/s, so 800 needs less latency for each byte, and no larger budget. Each copy of 256 KiB is its own durable write to unwritten extents. Batching their flushes is untried.
-- **Balancing** leaves most of the bound unused. Four moves run on a node at a time, and these volumes have 7 MB each. With 27 MB it reached 208 MB/s and a rise of 0.6 ms, so the gaps between moves are a part of the miss. The rest was not examined. At 208 MB/s a node gets 18 TiB in 26 hours.
+- **A loaded destination is near the bound on p99** at 370 to 470 MB/s, so 800 needs less latency for each byte, and no larger budget. Each copy of 256 KiB is its own durable write to unwritten extents. Batching their flushes is untried.
+- **Balancing of small volumes** leaves most of the bound unused. Four moves run on a node at a time, and these volumes have 7 MB each. With 27 MB it reached 208 MB/s and a rise of 0.6 ms, so the gaps between moves are a part of the miss. With 51 MB it reached 310 MB/s on a quiet machine.
 - **Nodes that share one disk** each budget it as their own, and a returning node does not know that hosts wait for the same device.

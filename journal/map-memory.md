@@ -37,4 +37,11 @@ The same pattern ran again on a later build, on a virtio disk under ext4. Ten ti
 
 With less data, `bench io --shapes crash-restart` ran once for each span on tmpfs and three busy Intel Xeon cores. The cluster took 211 MiB for 640 MiB of single blocks in 20 TiB, and 265 MiB for 1.6 GiB in 200 TiB. The node was ready 0.43 and 0.71 s after the crash.
 
+The benchmark's step after the restart first reported a p99 as long as the outage, because the requests that were in flight during it completed there. It now waits for those. On tmpfs of an idle VM with 32 AMD EPYC cores, one run each at 10,700 IOPS then gave:
+
+| Span, and blocks stored | Memory of the three nodes under load; after the restart, MiB | Restart, s | p99 before the crash, ms | p99 in the 5 s after it, ms |
+|---|---|---|---|---|
+| 20 TiB, 1.5 million | 287; 178 | 0.25 | About 0.7 | 0.84 |
+| 200 TiB, 1.6 million | 453; 357 | 0.84 | 0.66 | 0.90 |
+
 Memory in the first pattern grows by about 6 MiB for each TiB, or 85 bytes for each written block. The p99 is no higher after the crash than before it in three of the four runs, so the cold map is not its cause. Both measurements follow a fill of 12 to 60 GB at full speed, and whether the virtual disk or the store is slow then was not established.

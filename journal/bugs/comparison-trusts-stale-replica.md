@@ -18,7 +18,9 @@ A model that rechecked it found that an outdated record, or the adoption of an o
   (`recheck22-catch-up-gaps-block-comparison`). Counting only lost records should fix it. The count stays, because the silent loss without it was worse.
   [A later fix](failover-during-comparison.md) avoids the failover that caused the second comparison.
 - The count omits a delta or a rebuilt replica that the restored record lacks, so the stale replica still vouches (`recheck22-replica-replaced-by-delta-vouches`).
-  `replica_that_a_delta_replaced_after_the_backup_*` is expected to fail.
+  `replica_that_a_delta_replaced_after_the_backup_*` is expected to fail. The target sees one incomplete member beside a complete one, exactly as after one faulty disk, which must need no `recover volume`.
+  Only the leader knows that another node's disk is an image too, and not which volumes had a replica on it. It would have to hold every volume with one incomplete member, and it can hear of a missed position
+  up to a heartbeat after the report that lets it confirm the volume. That needs a new state of the recovery with its own remedy. It was reasoned about, and not built.
 - The wait names only the remedy that loses data (`recheck22-image-wait-names-only-lossy-remedy`). `wait_for_images_beside_a_required_replica_names_their_latest_disks` is expected to fail.
 
 **Tests.** `stale_replica_does_not_vouch_for_images_after_a_restore_of_the_store` and `replica_that_became_stale_after_the_backup_does_not_vouch_for_images`.

@@ -19,5 +19,5 @@
 
 **Tests.** In `crates/sim/tests/sim/images.rs`: `images_that_rejoin_before_their_peers_after_a_restore_of_the_store_are_not_served`. `image_that_reaches_the_leader_before_its_peers_is_not_served` is expected to fail. The reconciler has `restored_leader_that_has_just_started_admits_no_node_while_others_may_still_reconnect`.
 
-**Also open.** After a restore the wait ends once the restored store's nodes have connected, so peers that joined later can be too late
-(`recheck22-collection-ends-before-later-nodes`, found by a model that rechecked the fix). Always waiting should fix it. There was no time for that. `restored_leader_admits_no_node_while_one_that_joined_later_may_reconnect` is expected to fail.
+**Peers that joined after the backup** could still be too late, because that wait ended once the restored store's nodes had connected (`recheck22-collection-ends-before-later-nodes`, found by a model that rechecked the fix).
+It now always lasts until the controller has listened for 6 s. So the nodes rejoin up to 5 s later after a restore. The test is `restored_leader_admits_no_node_while_one_that_joined_later_may_reconnect`.
