@@ -66,7 +66,7 @@ catch-up, of slow disks across the fleet, or of overload: the node's shard is bu
 always late and does less than that counts anyway. At most one node in 50, rounded up, has such a verdict, apart from offline and retiring ones. Far worse
 evidence can double that. `status` names a node beyond the cap, which stays in service.
 
-A new backlog of 200 ms that keeps growing, on a disk that works but does less than usual, gets its verdict at once.
+A new backlog of 200 ms that keeps growing, on a disk that works but does less than usual, gets its verdict at once if the symptom is severe and under 0.7 s old.
 
 A round trip is late after 20 ms, or up to 60 ms on a slow network. If 25% of those to a node or in the fleet are late, its disk does not count, and from 60% of its own neither do its losses. Such a node is short of CPU or bandwidth, and sheds load if volumes wait for it. Otherwise it stays in service, and the volumes whose target it has feel its delays.
 

@@ -55,8 +55,7 @@ const SATURATED_CPU_SHARE: f64 = 0.9;
 const USUAL_RATE_WEIGHT: f64 = 0.07;
 /// A growing backlog is judged at once only this soon after a normal round. Later it may be that of an overload.
 const MAX_ONSET_DURATION: Duration = Duration::from_millis(700);
-/// The same for a node that does less than `COLLAPSED_WORK_SHARE` of its usual work.
-const MAX_COLLAPSE_DURATION: Duration = Duration::from_secs(2);
+/// A congested node's losses count if it does less than this share of the median node's work.
 const COLLAPSED_WORK_SHARE: f64 = 0.5;
 /// Queues take this long to empty after an overload, a catch-up or a fleet-wide symptom.
 const EXEMPTION_DURATION: Duration = Duration::from_secs(3);
@@ -393,10 +392,8 @@ impl SymptomDetector {
             || is_cpu_bound(history.latest_cpu_share, evidence)
             || self.noises[get_noise_index(evidence)].explains_symptom(now, id, age_ms);
         let is_sudden = now < history.last_normal_at + MAX_ONSET_DURATION;
-        let has_collapsed = work.get_value() < history.usual_work_rate * COLLAPSED_WORK_SHARE
-            && now < history.last_normal_at + MAX_COLLAPSE_DURATION;
-        tracing::debug!(%id, %evidence, age_ms, is_sudden, has_collapsed, is_explained, "a growing backlog");
-        (!is_explained && (has_collapsed || (evidence.is_severe() && is_sudden))).then_some(evidence)
+        tracing::debug!(%id, %evidence, age_ms, is_sudden, is_explained, "a growing backlog");
+        (!is_explained && evidence.is_severe() && is_sudden).then_some(evidence)
     }
 
     /// Returns the rate that one shard of `id` needs from a disk. A node that has just started has no usual rate, so half
