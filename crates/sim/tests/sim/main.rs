@@ -33,3 +33,6 @@ mod store_rollback;
 mod unproven_advice;
 mod wave_time;
 mod wrong_disks;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
