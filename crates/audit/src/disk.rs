@@ -14,11 +14,11 @@ const SIZE: u64 = 4 << 30;
 pub struct Disk {
     pub mount_point: String,
     is_ext4: bool,
-    /// Its data was erased or restored, and the cluster has not accepted it since.
+    /// The disk's data was erased or restored, and the cluster has not accepted it since.
     pub is_swapped: Cell<bool>,
-    /// It holds a restored copy, and the cluster has not accepted it since.
+    /// The disk holds a restored copy, and the cluster has not accepted it since.
     pub is_outdated: Cell<bool>,
-    /// It was erased, restored or unmounted since the last recovery check.
+    /// The disk was erased, restored or unmounted since the last recovery check.
     pub may_be_refused: Cell<bool>,
 }
 

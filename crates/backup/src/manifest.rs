@@ -21,7 +21,7 @@ pub struct BackupDescription {
     pub position: Position,
     /// The time of the snapshot.
     pub created_at_ms: u64,
-    /// That of the command that asked for it. A scheduled backup has none, and only it expires.
+    /// The UUID of the command that asked for it. A scheduled backup has none, and only it expires.
     pub request_uuid: Option<Uuid>,
 }
 
@@ -30,7 +30,7 @@ pub(crate) struct Pack {
     pub first_block: u64,
     pub end_block: u64,
     pub data_block_count: u64,
-    /// It has every allocated block of its range, and not only those that have changed.
+    /// The pack has every allocated block of its range, and not only those that have changed.
     pub is_whole: bool,
     /// The size of its object.
     pub stored_bytes: u64,

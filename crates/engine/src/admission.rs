@@ -264,7 +264,7 @@ pub fn log_action(
 /// Why a record waits.
 #[derive(Clone, Copy, Debug)]
 enum WaitReason {
-    /// Its own data is not durable yet.
+    /// The record's own data is not durable yet.
     Bypass,
     Writeback,
     LogRoom,

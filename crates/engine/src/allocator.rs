@@ -277,7 +277,7 @@ impl Allocator {
         })
     }
 
-    /// Its time does not depend on the length of `addresses`.
+    /// The time of this call does not depend on the length of `addresses`.
     pub fn free_run(&mut self, addresses: Range<Address>) {
         let (start, end) = (addresses.start.div_ceil(EXTENT_BLOCKS), addresses.end / EXTENT_BLOCKS);
         if start >= end {

@@ -33,7 +33,7 @@ use crate::writeback::Writeback;
 
 /// A checkpoint starts when its generation has this fraction of its largest size.
 const START_FRACTION: f64 = 0.5;
-/// It aims to finish when the next generation has this fraction.
+/// The checkpoint aims to finish when the next generation has this fraction.
 const FINISH_FRACTION: f64 = 0.4;
 /// A checkpoint also starts once this many ranges wait to be freed, and reclaiming then pauses.
 pub const MAX_FREED_RANGES: usize = 16_384;

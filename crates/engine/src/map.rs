@@ -218,7 +218,7 @@ pub struct BlockMap {
     pub are_snapshot_maps_settled: bool,
     /// The maps of the replica's snapshots. A snapshot has none until it keeps a version.
     pub snapshot_maps: BTreeMap<SequenceNumber, SnapshotMap>,
-    /// Those of them that may have frozen changes, so that a checkpoint need not visit the others.
+    /// The `snapshot_maps` that may have frozen changes, so that a checkpoint need not visit the others.
     pub changed_snapshot_maps: BTreeMap<SequenceNumber, MapId>,
     /// For the garbage of a deleted snapshot: the live map whose blocks can then return to its addresses.
     pub former_live_map: Option<MapId>,

@@ -110,7 +110,7 @@ struct Query {
     failed_versions: FxHashSet<(Address, SequenceNumber, u32)>,
     /// The block and the stamp of those that were read, and did not match their checksums.
     mismatched_versions: FxHashSet<(u64, SequenceNumber)>,
-    /// Those of the latest selection.
+    /// The weak blocks of the latest selection.
     weak_blocks: Vec<WeakBlock>,
 }
 

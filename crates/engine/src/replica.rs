@@ -20,7 +20,7 @@ use crate::tree::Tree;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
     Usable,
-    /// It takes no records, but its data is intact.
+    /// The replica takes no records, but its data is intact.
     Failed,
     Damaged,
 }

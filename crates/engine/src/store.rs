@@ -59,7 +59,7 @@ pub struct Store {
     pub(crate) damage: Vec<String>,
     /// Set while the recovery waits, because a part of the log is unreadable.
     pub(crate) unrecovered_summary: Option<Summary>,
-    /// That part includes a header or a descriptor, so it may have records of any replica.
+    /// The unreadable part of the log includes a header or a descriptor, so it may have records of any replica.
     pub(crate) has_unreadable_frame: bool,
     page_repairs: PageRepairs,
     /// The pages that writeback or the leak collector has found corrupt in this run.

@@ -41,7 +41,7 @@ const MIN_WRITING_UNITS_PER_CALL: usize = 4;
 /// What one checkpoint spends on the whole regions within the zeros of replicas with snapshots, in the units of
 /// `apply_next_unit`. It defers the others, because one discard or deleted snapshot can move a million leaves.
 const ZEROS_BUDGET: u64 = 32_768;
-/// It also defers them while fewer blocks are available, because nothing has reserved their pages.
+/// The checkpoint also defers them while fewer blocks are available, because nothing has reserved their pages.
 const MIN_ZEROS_BLOCK_COUNT: i64 = 16;
 
 pub struct Writeback {

@@ -35,13 +35,13 @@ pub struct Request {
 /// What the host knows about a write or a zeroing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteOutcome {
-    /// It has taken effect.
+    /// The write has taken effect.
     Acknowledged,
-    /// It may take effect, but not after a write that begins after this failure.
+    /// The write may take effect, but not after a write that begins after this failure.
     Failed,
-    /// It must never take effect.
+    /// The write must never take effect.
     Rejected,
-    /// It may take effect at any later time.
+    /// The write may take effect at any later time.
     Unanswered,
 }
 

@@ -14,9 +14,9 @@ pub(crate) enum RemovalReason {
     /// A second controller has been connected to its node.
     Superseded,
     Unlisted,
-    /// It can never take the secret (journal/secret-rotation.md).
+    /// The controller can never take the secret (journal/secret-rotation.md).
     WithoutSecret,
-    /// It hangs in a re-authentication, if this lasts.
+    /// The controller hangs in a re-authentication, if this lasts.
     Resetting,
 }
 

@@ -53,7 +53,7 @@ pub(crate) struct LagReports {
     /// When the unanswered message was sent.
     requested_at: Option<Timestamp>,
     message_budget: TokenBucket<50, 100>,
-    /// Its capacity covers all targets of a node whose own disk stalls twice.
+    /// The budget's capacity covers all targets of a node whose own disk stalls twice.
     request_budget: TokenBucket<5, 400>,
 }
 

@@ -98,15 +98,15 @@ pub struct NodeRecord {
     pub is_evacuating: bool,
     pub disks: NodeDisks,
     pub evacuating_disks: BTreeSet<voldrain_types::DiskKey>,
-    /// Its disks were replaced, and not all its replicas have been made identical to the others since.
+    /// The node's disks were replaced, and not all its replicas have been made identical to the others since.
     pub has_unverified_disk: bool,
-    /// Its disks are lost at each reboot.
+    /// The node's disks are lost at each reboot.
     pub has_ephemeral_disks: bool,
     /// As in `Peer::min_lease_revision`.
     pub min_lease_revision: StoreRevision,
     /// Positions that its stores have reached. They have no version, and no node saves them.
     pub store_positions: Vec<voldrain_types::StorePosition>,
-    /// Those that its disks have lacked, while a replica is still incomplete. They too have no version.
+    /// The positions that its disks have lacked, while a replica is still incomplete. They too have no version.
     pub missed_store_positions: Vec<voldrain_types::StorePosition>,
     /// The SHA-256 of `Hello::identity_key`.
     pub identity_key_hash: Option<bytes::Bytes>,
@@ -122,7 +122,7 @@ pub struct NodeRecord {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DrainLabel {
-    /// Its owner asked for retirement, and may cut the node's power until it removes the label.
+    /// The label's owner asked for retirement, and may cut the node's power until it removes the label.
     pub is_retiring: bool,
 }
 
@@ -255,7 +255,7 @@ pub struct StoredVolume {
     pub record: Arc<VolumeRecord>,
     /// An identity. `None` if a release before 0.5.0 has written the record.
     pub owner: Option<String>,
-    /// Its PersistentVolumeClaim, as `NAMESPACE/NAME`.
+    /// The volume's PersistentVolumeClaim, as `NAMESPACE/NAME`.
     pub claim: Option<String>,
     /// Former targets, which are not drained until the current epoch is observed serving.
     pub previous_targets: Vec<NodeId>,
@@ -274,7 +274,7 @@ pub struct StoredVolume {
     pub has_demotion_setting: bool,
     /// What it was created from, as the request named it.
     pub source: Option<voldrain_api::VolumeSource>,
-    /// It was deleted, and remains only for its snapshots and clones.
+    /// The volume was deleted, and remains only for its snapshots and clones.
     pub is_kept_for_snapshots: bool,
     /// What the latest comparison found.
     pub mismatched_block_count: u64,
@@ -469,7 +469,7 @@ pub enum Record {
     Tombstone(Tombstone),
 }
 
-/// Its `Display` form is the key in the store.
+/// The key's `Display` form is the key in the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum RecordKey {
     Cluster,

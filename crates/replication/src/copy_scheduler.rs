@@ -76,7 +76,7 @@ struct ReceivedCopy {
     volume: VolumeId,
     tag: u64,
     reply: Option<ScanReply>,
-    /// It writes no data, or a host read waits for it.
+    /// The copy writes no data, or a host read waits for it.
     is_urgent: bool,
 }
 

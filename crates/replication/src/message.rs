@@ -238,7 +238,7 @@ pub struct LogSummary {
 /// A replica's snapshots and fill at the moment a session opened.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SnapshotSummary {
-    /// Those at `LogSummary::committed`. Empty if `LogSummary::is_resumed`.
+    /// The snapshots at `LogSummary::committed`. Empty if `LogSummary::is_resumed`.
     pub committed: Vec<Snapshot>,
     /// See `ReplicaState::released_snapshots`.
     pub released: Vec<SequenceNumber>,

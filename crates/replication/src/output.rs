@@ -129,6 +129,6 @@ pub struct ReplicationStatistics {
     pub credit_wait_count: u64,
     /// Host requests that a rate limit delayed.
     pub rate_limited_count: u64,
-    /// Those of them that reached `ReplicationConfig::max_rate_limit_delay`, and so exceeded the limit.
+    /// The delayed requests that reached `ReplicationConfig::max_rate_limit_delay`, and so exceeded the limit.
     pub rate_limit_overrun_count: u64,
 }

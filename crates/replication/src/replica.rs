@@ -20,7 +20,7 @@ enum Condition {
     Trusted,
     /// Final for this run. It only describes its log.
     Failed,
-    /// Its log is not in the volume's history. It changes nothing, and describes its log as empty.
+    /// The replica's log is not in the volume's history. It changes nothing, and describes its log as empty.
     Diverged {
         has_storage_failed: bool,
         /// A lineage has shown it, and the record does not.

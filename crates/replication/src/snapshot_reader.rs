@@ -64,7 +64,7 @@ pub(crate) struct SnapshotScan {
 
 struct PendingRead {
     token: u64,
-    /// Its `sources` are those that have not answered, the one that is being asked last.
+    /// The scan's `sources` are those that have not answered, the one that is being asked last.
     scan: SnapshotScan,
     has_corrupt_source: bool,
     /// An in-sync source has refused or failed, so it may have the block intact.

@@ -31,7 +31,7 @@ pub(crate) struct Volume {
     pub snapshot_repair: SnapshotRepair,
     /// The reads of `Replicator::read_snapshot`.
     pub snapshot_reader: SnapshotReader,
-    /// It exists from the first request for a view on.
+    /// The view exists from the first request for a view on.
     view: Option<Box<SnapshotView>>,
     /// The blocks that the store has lost, from this one on, are not queued for repair yet.
     pub next_lost_block: Option<u64>,

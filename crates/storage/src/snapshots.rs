@@ -108,8 +108,8 @@ impl OlderVersions {
 /// it, so that a replay past a lost frame does not free the versions of a snapshot that it has missed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RecentSnapshots {
-    /// Those that are neither deleted nor released.
+    /// The snapshots that are neither deleted nor released.
     pub retained: Vec<SequenceNumber>,
-    /// Those that the last checkpoint may lack.
+    /// The snapshots that the last checkpoint may lack.
     pub created: Vec<Snapshot>,
 }

@@ -145,7 +145,7 @@ pub struct CopySource {
 /// Which writes a replica holds. A salvage's skip hides that, and an interrupted salvage must know it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SalvageBounds {
-    /// It holds every write above `ReplicaState::delta_start` up to this number.
+    /// The replica holds every write above `ReplicaState::delta_start` up to this number.
     pub covered_through: SequenceNumber,
     /// No block has a higher stamp.
     pub max_stamp: SequenceNumber,

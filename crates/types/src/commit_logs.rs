@@ -23,7 +23,7 @@ struct RecordedWrite {
     sequence: SequenceNumber,
     /// The consecutive commits up to this one.
     commit_count: u8,
-    /// It has continued a log and is not recorded yet, so `sequence` is that of its predecessor.
+    /// The write has continued a log and is not recorded yet, so `sequence` is that of its predecessor.
     is_pending: bool,
 }
 

@@ -36,9 +36,9 @@ impl std::fmt::Display for DiskId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskOrigin {
-    /// It has never joined a cluster, so it holds no replica.
+    /// The disk has never joined a cluster, so it holds no replica.
     Empty,
-    /// It holds data, but every copy of its identity was lost and it has a new id.
+    /// The disk holds data, but every copy of its identity was lost and it has a new id.
     Unidentified,
     /// `generation` is the last one that the cluster has confirmed to it.
     Joined { cluster: Uuid, generation: DiskGeneration },

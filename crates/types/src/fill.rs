@@ -29,7 +29,7 @@ pub struct CloneSource {
     pub volume: VolumeId,
     pub volume_uuid: Uuid,
     pub snapshot: Uuid,
-    /// That of the snapshot. `None` until the leader has taken the snapshot for a clone of a live volume.
+    /// The position of the snapshot. `None` until the leader has taken the snapshot for a clone of a live volume.
     pub position: Option<Position>,
     pub size_bytes: u64,
     /// The full members of `volume`.

@@ -49,7 +49,7 @@ pub struct HostRequest {
     /// The host may report a write as timed out from then on, so it must not get its sequence after a later request.
     pub deadline: Option<Timestamp>,
     pub operation: HostOperation,
-    /// It is a further range of the same Deallocate command, which rate limits count once.
+    /// The request is a further range of the same Deallocate command, which rate limits count once.
     pub is_continuation: bool,
 }
 

@@ -27,7 +27,7 @@ pub fn is_process_id(id: &Uuid) -> bool {
 pub struct Initiator {
     /// The Host Identifier of its Connect commands.
     pub id: Uuid,
-    /// Its source addresses.
+    /// The initiator's source addresses.
     pub addresses: Vec<String>,
 }
 

@@ -45,7 +45,7 @@ pub struct BackupRequest {
     pub repository: String,
     /// Without it, the backup takes a temporary snapshot.
     pub snapshot: Option<Uuid>,
-    /// It depends on no earlier backup.
+    /// The backup depends on no earlier backup.
     pub is_full: bool,
 }
 
@@ -71,10 +71,10 @@ pub struct RequestOutcome {
 pub struct Protection {
     pub snapshot_schedule: Option<Schedule>,
     pub backup_schedule: Option<Schedule>,
-    /// That of the scheduled backups.
+    /// The repository of the scheduled backups.
     pub repository: Option<String>,
     pub request: Option<BackupRequest>,
-    /// That of the previous request.
+    /// The outcome of the previous request.
     pub outcome: Option<RequestOutcome>,
     /// The volume's owner, which its backups record.
     pub owner: Option<String>,

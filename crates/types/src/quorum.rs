@@ -25,7 +25,7 @@ pub enum Shortfall {
 #[derive(Clone, Copy, Debug)]
 pub struct LogAnswer {
     pub member: Member,
-    /// It has been made identical to a chosen log since its process started (I9).
+    /// The replica has been made identical to a chosen log since its process started (I9).
     pub is_trusted: bool,
     pub has_gaps: bool,
     pub is_empty: bool,

@@ -65,7 +65,7 @@ pub fn is_valid_owner(text: &str) -> bool {
 /// The backups that one volume has had under one owner. Its text is `OWNER/VOLUME_UUID`, or the UUID without an owner.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BackupSeries {
-    /// It satisfies `is_valid_owner`.
+    /// The owner satisfies `is_valid_owner`.
     pub owner: Option<String>,
     pub volume_uuid: Uuid,
 }
@@ -87,7 +87,7 @@ impl FromStr for BackupSeries {
     }
 }
 
-/// Its text is `REPOSITORY:SERIES/NUMBER`.
+/// The identifier's text is `REPOSITORY:SERIES/NUMBER`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BackupId {
     pub repository: String,

@@ -61,9 +61,9 @@ pub enum MemberHealth {
 /// Which writes a delta replica holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeltaCoverage {
-    /// Those after this position, which is recorded when the delta becomes required.
+    /// The writes after this position, which is recorded when the delta becomes required.
     After(Position),
-    /// It has been backfilled, or it started before the first write.
+    /// The delta has been backfilled, or it started before the first write.
     All,
 }
 
@@ -97,7 +97,7 @@ pub struct TargetStatus {
     pub activation_time: Option<Duration>,
     /// A recent committed position of a single-replica volume, for `VolumeRecord::min_position`.
     pub committed: Option<Position>,
-    /// It has given up its path, because its writes make no progress.
+    /// The target has given up its path, because its writes make no progress.
     pub is_stalled: bool,
     /// The members that a restore or a salvage cannot use, because they may belong to an abandoned history.
     pub unproven_replicas: Vec<ReplicaId>,
@@ -125,7 +125,7 @@ pub struct ReplicaStatus {
     /// The newest epoch that the replica had seen. Updated only together with another field.
     pub fenced_epoch: Epoch,
     pub condition: ReplicaCondition,
-    /// It knows of corrupt blocks that no repair has replaced yet.
+    /// The replica knows of corrupt blocks that no repair has replaced yet.
     pub has_lost_blocks: bool,
     /// Some of those are older versions, for which it has yet to ask every member.
     pub is_repairing_snapshots: bool,
@@ -133,21 +133,21 @@ pub struct ReplicaStatus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaCondition {
-    /// It has not restarted since it was last made identical to a chosen log.
+    /// The replica has not restarted since it was last made identical to a chosen log.
     Trusted,
-    /// It shows no loss, but it has restarted, so its disk may be old (I9).
+    /// The replica shows no loss, but it has restarted, so its disk may be old (I9).
     Untrusted,
-    /// It has never logged an entry, or its disk was emptied, or damage to the store took its whole log.
+    /// The replica has never logged an entry, or its disk was emptied, or damage to the store took its whole log.
     Empty { has_lost_records: bool },
-    /// It lacks committed blocks and copies them, if another member can supply them.
+    /// The replica lacks committed blocks and copies them, if another member can supply them.
     Incomplete { has_source: bool },
-    /// Its storage failed. Until the node restarts it only describes its log.
+    /// The replica's storage failed. Until the node restarts it only describes its log.
     Failed,
-    /// Its additional disk is not open. It answers nothing until that returns.
+    /// The replica's additional disk is not open. It answers nothing until that returns.
     DiskClosed,
-    /// It failed because its blocks are lost, so a restart does not help. Its node can hold a new replica.
+    /// The replica failed because its blocks are lost, so a restart does not help. Its node can hold a new replica.
     Damaged,
-    /// It belongs to an abandoned history. It answers nothing, is replaced, and remains as an orphan.
+    /// The replica belongs to an abandoned history. It answers nothing, is replaced, and remains as an orphan.
     Diverged,
 }
 
@@ -252,9 +252,9 @@ pub struct VerifyReport {
     pub mismatched_block_count: u64,
     /// Blocks that failed their checksum on some replica. Each is queued for repair.
     pub corrupt_block_count: u64,
-    /// Those of the corrupt blocks that failed on every compared replica. Releases before 0.4.0 report 0.
+    /// The corrupt blocks that failed on every compared replica. Releases before 0.4.0 report 0.
     pub unrepairable_block_count: u64,
-    /// Those of the mismatched blocks whose copy on the target may be misplaced, because it has the checksum of release
+    /// The mismatched blocks whose copy on the target may be misplaced, because it has the checksum of release
     /// 0.2.0 and no other replica confirms it. Each is queued for repair.
     pub disputed_block_count: u64,
     /// No compared replica has a block with the checksum of release 0.2.0. Releases before 0.5.0 report false.

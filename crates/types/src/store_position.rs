@@ -11,7 +11,7 @@ pub struct StorePosition {
     pub node: NodeId,
     pub disk: DiskId,
     pub shard_index: u16,
-    /// That of the disk at the time. A later generation has been checked against this position, and supersedes it.
+    /// The generation of the disk at the time. A later generation has been checked against this position, and supersedes it.
     pub generation: DiskGeneration,
     pub frame_end: u64,
 }

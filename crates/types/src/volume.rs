@@ -57,7 +57,7 @@ pub enum MemberKind {
 pub struct Member {
     pub replica: ReplicaId,
     pub node: NodeId,
-    /// It never changes: a replica on another disk has another identifier.
+    /// The disk never changes: a replica on another disk has another identifier.
     pub disk: crate::DiskKey,
     pub role: Role,
     pub kind: MemberKind,

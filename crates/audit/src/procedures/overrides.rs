@@ -19,7 +19,7 @@ enum Survivor {
     InSync,
     /// The only required replica of a volume with `min_copies` 1 restarts under load.
     OnlyRequired,
-    /// It missed an overwrite of all blocks, which must not reappear with the other replicas.
+    /// The survivor missed an overwrite of all blocks, which must not reappear with the other replicas.
     Stale,
 }
 

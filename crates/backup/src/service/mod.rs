@@ -142,7 +142,7 @@ struct Volume {
 
 pub struct ProtectionService {
     shared: Arc<Shared>,
-    /// It is first called when a volume needs a task.
+    /// The function is first called when a volume needs a task.
     get_runtime: Box<dyn Fn() -> Handle>,
     volumes: HashMap<VolumeId, Volume>,
 }

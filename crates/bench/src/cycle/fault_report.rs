@@ -100,7 +100,7 @@ impl FaultReport {
         }
     }
 
-    /// It may cause events until the warm-up or the end that follows the catch-up.
+    /// The fault may cause events until the warm-up or the end that follows the catch-up.
     pub fn get_injection(&self, phases: &[Phase]) -> Injection<'_> {
         let end = phases[self.phase_index..].iter().find(|phase| phase.name.is_none());
         let unix_period = self.start_unix_time..end.map_or(Duration::MAX, |phase| phase.start_unix_time);

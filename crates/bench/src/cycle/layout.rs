@@ -25,12 +25,13 @@ pub struct NodeLocation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Group {
-    /// Its target is on a node that goes away.
+    /// The volume's target is on a node that goes away.
     Moved,
     /// Another of its replicas is.
     Replica,
     Bystander,
-    /// It has no full replica outside the victim and the wave. Only the stall and second-crash scenarios have this group.
+    /// The volume has no full replica outside the victim and the wave. Only the stall and second-crash scenarios have
+    /// this group.
     Dependent,
 }
 

@@ -48,7 +48,7 @@ pub struct NodeTiming {
     /// From the step's command. Until the end of the run if the node did not finish.
     pub duration_s: f64,
     pub is_finished: bool,
-    /// It finished its catch-up without the replicas that it had shed.
+    /// The node finished its catch-up without the replicas that it had shed.
     pub has_shed_replicas: bool,
     /// Targets in a drain, replicas in a retirement, and copied bytes in a catch-up.
     pub work: u64,

@@ -31,7 +31,7 @@ struct VolumeQueue {
     remaining_count: u64,
     in_flight_count: usize,
     min_latency: Duration,
-    /// It has remaining blocks, and has left `Schedule::ready_volumes` at its limit of requests in flight.
+    /// The volume has remaining blocks, and has left `Schedule::ready_volumes` at its limit of requests in flight.
     is_parked: bool,
 }
 

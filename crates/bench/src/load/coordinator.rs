@@ -93,7 +93,7 @@ pub struct Load {
 }
 
 pub struct LoadPlan<'a> {
-    /// They must never have been written.
+    /// The volumes must never have been written.
     pub volumes: &'a [Volume],
     /// The expected rate of each volume.
     pub rates: &'a [f64],

@@ -176,7 +176,7 @@ impl std::iter::Sum for Progress {
 pub struct Connections {
     /// Since the hosts started.
     pub established_count: u64,
-    /// Those that hosts attempt and do not have.
+    /// The connections that hosts attempt and do not have.
     pub missing_count: u64,
 }
 

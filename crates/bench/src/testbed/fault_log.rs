@@ -31,7 +31,7 @@ pub struct Injection<'a> {
 }
 
 impl Injection<'_> {
-    /// It explains a verdict on one of its victims, and any change to a volume.
+    /// The injected fault explains a verdict on one of its victims, and any change to a volume.
     fn explains(&self, event: &Event) -> bool {
         let is_related = match VERDICT_KINDS.contains(&event.kind.as_str()) {
             true => event.node.as_ref().is_some_and(|node| {

@@ -45,7 +45,7 @@ const LONG_WAIT_AGE_MS: u64 = 120_000;
 
 pub struct Reports {
     recorder: tokio::sync::Mutex<Recorder>,
-    /// Those that the recorder has yet to observe.
+    /// The pauses that the recorder has yet to observe.
     pauses: Mutex<Vec<Pause>>,
     activity: Arc<ActivityStore>,
     leadership: Arc<Leadership>,

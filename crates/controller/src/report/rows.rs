@@ -8,7 +8,7 @@ use voldrain_types::NodeId;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Header {
     pub label: String,
-    /// That of the rollout's record.
+    /// The start time of the rollout's record.
     pub started_at_ms: u64,
     pub periods: Vec<ReportPeriod>,
     /// When the rollout completed or was aborted.
@@ -29,7 +29,7 @@ pub struct VolumeRow {
     /// Without the time since `reduced_since_ms`.
     pub reduced_ms: u64,
     pub reduced_since_ms: Option<u64>,
-    /// Its redundancy was reduced when it was last observed.
+    /// The volume's redundancy was reduced when it was last observed.
     pub is_reduced: bool,
     pub has_been_reduced: bool,
     pub min_in_sync_count: u8,

@@ -32,7 +32,7 @@ pub enum SavedWatermark {
     /// Also if it is unreadable or corrupt.
     Missing,
     Original(Watermark),
-    /// Its seal is missing, or another program has written the seal or changed its owner or mode.
+    /// The watermark's seal is missing, or another program has written the seal or changed its owner or mode.
     Copied(Watermark),
 }
 

@@ -88,14 +88,14 @@ pub enum Quorum {
     /// The database is embedded, or can lose any one member.
     Sufficient,
     SingleMember,
-    /// It has several voting members, and the loss of one that answers would end its quorum.
+    /// The store has several voting members, and the loss of one that answers would end its quorum.
     AtRisk,
 }
 
 /// Where the database is in its own log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogPosition {
-    /// It is one local file.
+    /// The store is one local file.
     Local,
     /// etcd had committed the Raft entry `index` after `earlier_revision`, and before `later_revision` was read.
     Raft { index: u64, earlier_revision: u64, later_revision: u64 },

@@ -37,7 +37,7 @@ pub struct Registration {
 /// What the leader knows of the other controllers.
 #[derive(Clone, Default)]
 pub struct Standbys {
-    /// Those whose heartbeat changes.
+    /// The standbys whose heartbeat changes.
     pub live: Vec<Registration>,
     /// The machines of all that have registered, alive or not.
     pub registered_hosts: Vec<String>,

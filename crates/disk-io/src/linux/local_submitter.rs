@@ -42,7 +42,7 @@ impl LocalRing {
 #[derive(Default)]
 pub struct LocalSubmitter {
     token: ThreadToken,
-    /// That of the latest batch.
+    /// The device of the latest batch.
     device_number: u64,
     entries: Vec<squeue::Entry>,
     /// The ring and the entry count of each batch in `entries`.

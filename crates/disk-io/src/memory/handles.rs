@@ -44,7 +44,7 @@ impl Location {
     }
 }
 
-/// Its path is empty or ends with a slash.
+/// The directory's path is empty or ends with a slash.
 #[derive(Debug)]
 pub(super) struct MemoryDirectory(Location);
 

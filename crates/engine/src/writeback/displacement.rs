@@ -19,7 +19,7 @@ pub enum GroupFate {
     Freed,
     /// The map of this snapshot takes it as it is.
     Moved(SequenceNumber),
-    /// Its regions must be examined.
+    /// The group's regions must be examined.
     Divided,
 }
 

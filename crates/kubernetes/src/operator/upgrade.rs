@@ -79,10 +79,10 @@ pub fn is_node_running(pod: &Pod) -> bool {
 struct StoragePods {
     /// Starts the label of each rollout of the newest revision.
     revision_prefix: String,
-    /// Those of the newest revision whose nodes are online.
+    /// The pods of the newest revision whose nodes are online.
     current: Vec<Pod>,
     outdated_online: Vec<Pod>,
-    /// Those whose nodes are offline, and stopped or retired. Any other may only be cut off from the controller.
+    /// The pods whose nodes are offline, and stopped or retired. Any other may only be cut off from the controller.
     outdated_offline: Vec<Pod>,
 }
 
@@ -268,7 +268,7 @@ mod tests {
 
     use super::*;
 
-    /// It started at 00:01:00.
+    /// The rollout started at 00:01:00.
     fn create_paused_rollout() -> Rollout {
         let rollout = json!({
             "label": "helm-upgrade-2-a", "state": "paused", "wave_size": 1, "wave": 1, "blockers": [],

@@ -75,7 +75,7 @@ struct Node {
     config: NodeConfig,
     credentials: Option<Credentials>,
     directory: Arc<DataDirectory>,
-    /// That of the data directory.
+    /// Writes the inventory of the data directory.
     inventory_writer: InventoryWriter,
     inventory_save_count: Cell<u64>,
     /// The latest save, if the data directory may lack it.

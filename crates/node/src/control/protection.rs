@@ -55,7 +55,7 @@ impl NodeAccess for ShardAccess {
     }
 }
 
-/// Its end waits for no request to a hung mount.
+/// The runtime's end waits for no request to a hung mount.
 struct BackgroundRuntime(Option<Runtime>);
 
 impl Drop for BackgroundRuntime {

@@ -106,7 +106,7 @@ pub(crate) enum ShardEvent {
 struct SharedState {
     mailboxes: Vec<Mailbox<ShardMessage>>,
     threads: Arc<ThreadSet>,
-    /// That of the data directory.
+    /// The disk of the data directory.
     disk: Arc<SharedDisk>,
     metrics: Metrics,
     socket_waits: socket_waits::SocketWaits,

@@ -12,10 +12,10 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
-    /// It has not started, or has not returned from the call in which it blocked.
+    /// The standby thread has not started, or has not returned from the call in which it blocked.
     Absent,
     Watching,
-    /// It has no timeout, because there was no loan in its last interval.
+    /// The standby thread has no timeout, because there was no loan in its last interval.
     Parked,
 }
 

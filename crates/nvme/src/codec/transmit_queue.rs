@@ -31,7 +31,7 @@ pub struct TransmitQueue {
     deferred_bytes: usize,
     /// How many of them were there at the last `withdraw_old_reads`.
     old_pdu_count: usize,
-    /// That call found a read that had been deferred since the one before it.
+    /// The last `withdraw_old_reads` found a read that had been deferred since the one before it.
     has_overdue_read: bool,
     /// The submission queue head in the last response that was queued.
     queue_head: u16,

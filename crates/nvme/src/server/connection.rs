@@ -91,7 +91,8 @@ pub(super) enum Phase {
     Authenticating {
         association: Option<ConnectionKey>,
     },
-    /// It has authenticated or waited, and was not admitted. Linux repeats the refused command, and needs the same answer.
+    /// The connection has authenticated or waited, and was not admitted. Linux repeats the refused command, and needs
+    /// the same answer.
     Refused(Status),
     Admin,
     Io {

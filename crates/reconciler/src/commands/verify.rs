@@ -23,7 +23,7 @@ struct PendingVerification {
     node: NodeId,
     volume: VolumeId,
     deadline: Timestamp,
-    /// It started while `Volume::awaits_verification`.
+    /// The verification started while `Volume::awaits_verification`.
     is_awaited: bool,
 }
 

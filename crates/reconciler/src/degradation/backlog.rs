@@ -30,7 +30,7 @@ impl LatePeriod {
 #[derive(Default)]
 struct ShardPeriods {
     disk: Option<LatePeriod>,
-    /// It finished nothing in the last sample. A throttled disk works in bursts, which one sample may miss.
+    /// The disk finished nothing in the last sample. A throttled disk works in bursts, which one sample may miss.
     is_disk_stalled: bool,
 }
 

@@ -26,7 +26,8 @@ const MAX_IDLE_ROUND_COUNT: u32 = 50;
 const CLEARING_FACTOR: f64 = 2.0;
 /// Any other disk is suspected if three in four of its rounds exceed the quiet reference by this factor.
 const SUSPICION_FACTOR: f64 = 3.0;
-/// Those rounds must also exceed the median disk's median round by this factor, because all disks may have slowed down.
+/// The rounds above `SUSPICION_FACTOR` must also exceed the median disk's median round by this factor, because all
+/// disks may have slowed down.
 const CURRENT_REFERENCE_FACTOR: f64 = 1.5;
 /// The quiet reference is the lowest of this many rounds, which take 30 s. A shorter stall of the fleet clears no disk.
 const QUIET_REFERENCE_ROUND_COUNT: usize = 150;

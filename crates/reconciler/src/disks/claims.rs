@@ -14,11 +14,11 @@ pub(crate) enum Mismatch {
     Cloned,
     Superseded,
     OtherCluster(Uuid),
-    /// It was last admitted under this other name.
+    /// The disk was last admitted under this other name.
     OtherNode(String),
-    /// It claims the disk of the node with this name, and lacks the recorded identity key.
+    /// The process claims the disk of the node with this name, and lacks the recorded identity key.
     UnprovenRename(String),
-    /// It holds data, and the store has no record of it.
+    /// The disk holds data, and the store has no record of it.
     Unknown,
     /// A recorded disk is absent, or the shard count differs.
     OtherLayout,

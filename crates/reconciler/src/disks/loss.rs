@@ -17,7 +17,7 @@ pub(crate) struct DiskLoss {
     pub disk: Option<DiskKey>,
     /// A disk with old data takes their place.
     pub has_old_successor: bool,
-    /// That disk may be the original of which they are an earlier copy, and is checked against the positions they lack.
+    /// The successor may be the original of which they are an earlier copy, and is checked against the positions they lack.
     pub has_later_successor: bool,
 }
 

@@ -27,10 +27,10 @@ pub(crate) struct DrainForecast {
 
 /// What stopping some nodes would do to a volume.
 pub(crate) enum StopEffect {
-    /// It would pause while a required member is dropped.
+    /// The volume would pause while a required member is dropped.
     Pause,
     AlreadyUnavailable,
-    /// It serves during its restore, and may fetch blocks from any member, also on a retired node.
+    /// The volume serves during its restore, and may fetch blocks from any member, also on a retired node.
     InterruptedRestore,
     Outage(Shortfall),
 }

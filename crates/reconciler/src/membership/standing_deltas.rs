@@ -20,9 +20,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(60);
 /// What a volume does about its standing delta now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct StandingDelta {
-    /// It keeps one delta beyond those for `min_copies`.
+    /// The volume keeps one delta beyond those for `min_copies`.
     pub is_kept: bool,
-    /// That delta is not required yet.
+    /// The standing delta is not required yet.
     pub is_missing: bool,
     pub should_add: bool,
     pub delays_retirement: bool,
@@ -70,7 +70,7 @@ impl StandingDelta {
     }
 }
 
-/// It logs no event, because a wave adds thousands.
+/// Logs no event, because a wave adds thousands.
 pub(super) fn add_standing_delta(cluster: &mut ClusterState, id: VolumeId, members: &mut Vec<Member>) {
     let kind = MemberKind::Delta { start: None };
     let placement =

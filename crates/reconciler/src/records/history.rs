@@ -68,7 +68,7 @@ pub struct ColdStart {
     pub restarted_nodes: BTreeSet<NodeId>,
     /// The `Witnesses::nodes` of that time that are among `pending_nodes`.
     pub pending_witnesses: BTreeSet<NodeId>,
-    /// Those that were abandoned, or have restarted on a machine of the control plane.
+    /// The witnesses that were abandoned, or have restarted on a machine of the control plane.
     pub unreliable_witnesses: BTreeSet<NodeId>,
     /// One has restarted on another machine.
     pub has_restarted_witness: bool,

@@ -40,7 +40,7 @@ pub struct RolloutRecord {
 pub struct HealthBaseline {
     /// A node leaves it when the rollout has restarted it.
     pub unhealthy_nodes: BTreeSet<NodeId>,
-    /// Those that `unhealthy_nodes` does not explain.
+    /// The degraded volumes that `unhealthy_nodes` does not explain.
     pub degraded_volumes: BTreeSet<VolumeId>,
     /// A subset of `degraded_volumes`.
     pub unavailable_volumes: BTreeSet<VolumeId>,
@@ -72,13 +72,13 @@ pub struct RolloutEntry {
     pub message: Option<String>,
     /// The latest run of the node that began while its command was running. The command may yet stop that run.
     pub intermediate_run: Option<RunId>,
-    /// Its command has run without success, so it stays retired while it waits for the next attempt.
+    /// The node's command has run without success, so it stays retired while it waits for the next attempt.
     pub is_repeated: bool,
-    /// It has restarted, and its catch-up is slow or another label prevents it. Later waves do not wait for it.
+    /// The node has restarted, and its catch-up is slow or another label prevents it. Later waves do not wait for it.
     pub is_deferred: bool,
     /// The command that is `Started` has timed out, or has lost its connection and left no evidence. Only an operator resolves it.
     pub is_result_unknown: bool,
-    /// Its node has crashed during the command that is `Started` and has no runner, so only an operator resolves it.
+    /// The node has crashed during the command that is `Started` and has no runner, so only an operator resolves it.
     pub has_crashed: bool,
     /// The node's `get_patched_release` when its command started, until that command has reported success, or when it was
     /// left behind.

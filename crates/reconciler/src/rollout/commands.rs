@@ -10,7 +10,7 @@ const MAX_MESSAGE_BYTES: usize = 512;
 
 enum CommandOutcome {
     Succeeded,
-    /// It lost its connection, and the node then stopped on SIGTERM.
+    /// The command lost its connection, and the node then stopped on SIGTERM.
     Disconnected,
     Failed(String),
     TimedOut,

@@ -13,9 +13,9 @@ use crate::state::ClusterState;
 
 /// A saturated node's wait exceeds that of this many volumes at `MAX_COUNTED_WAIT`. Fewer have deep queues of their own.
 const MIN_WAITING_VOLUME_COUNT: u32 = 2;
-/// It also exceeds this time for each of the node's members.
+/// A saturated node's wait also exceeds this time for each of the node's members.
 const MIN_WAIT_PER_MEMBER: Duration = Duration::from_millis(8);
-/// It is also this many times the wait of the fleet's upper quartile.
+/// A saturated node's wait is also this many times the wait of the fleet's upper quartile.
 const OUTLIER_FACTOR: u32 = 4;
 const MIN_NODE_COUNT: usize = 3;
 /// In a smaller fleet most volumes wait for its slowest node, so the others have no waits whether or not they have room.
@@ -35,7 +35,7 @@ pub(super) struct NodeWaits {
     pub reference_wait: Duration,
     /// The least `wait` of a saturated node in a quiet fleet.
     pub min_wait: Duration,
-    /// It does far more than the median node, and no node is known to carry much more, or that cannot be ruled out.
+    /// The node does far more than the median node, and no node is known to carry much more, or that cannot be ruled out.
     pub is_overloaded: bool,
     /// The other nodes are known to have room.
     pub has_fleet_room: bool,

@@ -19,7 +19,7 @@ pub(crate) enum CopyDefect {
     Failed,
     Incomplete,
     LostBlocks,
-    /// It is on a disk that has replaced the recorded one, and has not been made identical to the others.
+    /// The copy is on a disk that has replaced the recorded one, and has not been made identical to the others.
     Unverified,
     /// A reboot may have erased it, or may at any moment.
     Ephemeral,

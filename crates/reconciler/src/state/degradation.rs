@@ -97,9 +97,9 @@ pub(crate) struct Symptom {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
-    /// Its replicas are stale wherever `min_copies` allows.
+    /// The node's replicas are stale wherever `min_copies` allows.
     Excluded { until: Timestamp },
-    /// Its replicas catch up and get every write, but no host waits for them.
+    /// The node's replicas catch up and get every write, but no host waits for them.
     Probing { passes_at: Timestamp },
 }
 
@@ -108,7 +108,7 @@ pub(crate) struct Degradation {
     pub evidence: Evidence,
     pub since: Timestamp,
     pub stage: Stage,
-    /// Its replicas are rebuilt elsewhere, in either stage.
+    /// The node's replicas are rebuilt elsewhere, in either stage.
     pub is_rebuild_due: bool,
     /// The additional disk to which the verdict is limited. A node cannot work without its data directory.
     pub single_disk: Option<DiskKey>,

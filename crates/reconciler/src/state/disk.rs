@@ -19,9 +19,9 @@ pub(crate) struct DiskAllocation {
 pub(crate) enum FaultStage {
     /// The disk gets no new work.
     Reported,
-    /// Its targets fail over.
+    /// The disk's targets fail over.
     Confirmed,
-    /// Its replicas are rebuilt.
+    /// The disk's replicas are rebuilt.
     Abandoned,
 }
 

@@ -47,7 +47,7 @@ pub(crate) enum ReportState {
     Active,
     /// The host has since connected to that node or used it for a report. The node may be its only path.
     Withdrawn,
-    /// It cannot be withdrawn again, so that the bound on moves holds.
+    /// The report cannot be withdrawn again, so that the bound on moves holds.
     Repeated,
 }
 

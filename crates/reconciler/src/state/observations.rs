@@ -53,7 +53,7 @@ pub struct LeaderCredentials {
     pub status: CredentialStatus,
     /// The nodes that it refuses because their certificates have expired, by name, with the expiry times.
     pub expired_nodes: BTreeMap<String, u64>,
-    /// Its client certificate for etcd, and the CA of etcd.
+    /// The leader's client certificate for etcd, and the CA of etcd.
     pub etcd_certificates: Vec<voldrain_api::Certificate>,
 }
 

@@ -65,7 +65,7 @@ pub(crate) enum MoveState {
     Idle,
     /// Idle after a `move` or `rebalance` that failed, with the message for the client that waits for it.
     Abandoned(String),
-    /// Its target is draining, and gets a destination when the wave is planned.
+    /// The volume's target is draining, and gets a destination when the wave is planned.
     AwaitingPlan,
     Active(Box<Move>),
 }

@@ -24,7 +24,7 @@ pub(crate) struct WorkQueue {
     pub changed_hosts: BTreeSet<HostId>,
     /// Volumes with a `PlacementFailure`.
     pub unplaced_volumes: BTreeSet<VolumeId>,
-    /// They get the default once the cluster is upgraded. Some may have a setting by now.
+    /// These volumes get the default once the cluster is upgraded. Some may have a setting by now.
     pub volumes_without_demotion_setting: BTreeSet<VolumeId>,
     /// Volumes with a detach that their nodes have not applied.
     pub(super) detaching_volumes: BTreeSet<VolumeId>,

@@ -22,7 +22,7 @@ pub(super) struct SourceHistory {
     corrupt_blocks: BTreeSet<(ReplicaId, u64)>,
     /// Likewise, each that has reported that it lacks the first write of a block's gap, or its `CorruptWrite`.
     lacking_blocks: BTreeSet<(ReplicaId, u64)>,
-    /// Those of `corrupt_blocks` whose last read failed, so that they may be intact.
+    /// The entries of `corrupt_blocks` whose last read failed, so that they may be intact.
     unreadable_blocks: BTreeSet<(ReplicaId, u64)>,
     corrupt_writes: BTreeMap<u64, CorruptWrite>,
     /// The source, the block and the stamp of the last corrupt write that another member might have had.

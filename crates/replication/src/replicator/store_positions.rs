@@ -22,7 +22,7 @@ pub(super) struct StorePositions {
     latest: Vec<StorePosition>,
     /// The open disks whose stores have been checked against `latest`.
     pub checked_disks: BTreeSet<DiskKey>,
-    /// Those that lack their position, and have not superseded it yet.
+    /// The disks that lack their position, and have not superseded it yet.
     outdated_disks: BTreeSet<DiskKey>,
     may_have_advanced: bool,
     /// The changes of `latest` that the witnesses lack.

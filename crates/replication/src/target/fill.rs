@@ -45,7 +45,7 @@ pub(super) struct Filler {
     /// The blocks and the cost in bytes of each write that is not acknowledged, in the order of their submission.
     writes: VecDeque<(Range<u64>, usize)>,
     write_bytes: usize,
-    /// It is halved when writes time out.
+    /// The limit is halved when writes time out.
     max_bytes: usize,
     logged: FillProgress,
     logged_at: Timestamp,

@@ -16,7 +16,7 @@ pub(super) struct Log {
     /// The data of the entries between the two.
     pub acknowledged_bytes: usize,
     pub lineage: Lineage,
-    /// Those at `committed`, and whether a commit has changed them since the target last looked.
+    /// The snapshots at `committed`, and whether a commit has changed them since the target last looked.
     pub snapshots: Vec<Snapshot>,
     pub has_snapshot_change: bool,
     /// The latest one up to `committed`.

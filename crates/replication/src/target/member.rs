@@ -40,11 +40,11 @@ pub(super) enum SessionState {
 /// Which committed writes a streaming member holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Progress {
-    /// It lacks at most entries that the target still has in its log.
+    /// The member lacks at most entries that the target still has in its log.
     Converging,
-    /// It lacks committed writes, and copies them from other members.
+    /// The member lacks committed writes, and copies them from other members.
     Behind,
-    /// It holds every committed write up to `MemberState::durable`. A delta holds those after its start.
+    /// The member holds every committed write up to `MemberState::durable`. A delta holds those after its start.
     Complete { delta_start: Option<Position> },
 }
 
@@ -80,14 +80,14 @@ pub(super) struct MemberState {
     /// From its notice until all that it was sent is durable. Those entries hold no credit, so no more may follow
     /// while it is awaited.
     pub is_waiting_for_space: bool,
-    /// It has made an entry of this session durable.
+    /// The member has made an entry of this session durable.
     has_durable_entry: bool,
     pub latency: LatencyMeter,
     /// When the replica last answered, or said that it is working.
     pub progress_at: Timestamp,
     /// When a barrier last proved that the replica has the requests that it has not answered.
     pub delivered_at: Timestamp,
-    /// It has said that its disk works and is not busy, and has not finished the sampled entry since.
+    /// The member has said that its disk works and is not busy, and has not finished the sampled entry since.
     pub is_late_without_load: bool,
     /// See `SessionReply::Copying`.
     pub is_node_copying: bool,

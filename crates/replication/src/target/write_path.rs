@@ -30,7 +30,7 @@ struct QueuedWrite {
     host: HostId,
     host_tag: u64,
     is_last_part: bool,
-    /// It belongs to a commit log of a busy volume, and is a light request.
+    /// The write belongs to a commit log of a busy volume, and is a light request.
     is_commit: bool,
     bytes: Range<u64>,
     /// `None` zeroes whole blocks.

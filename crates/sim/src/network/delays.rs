@@ -81,7 +81,7 @@ pub(crate) struct Retransmission {
     /// The packets that would arrive earlier precede the first loss.
     pub first_due_at: Timestamp,
     pub due_at: Timestamp,
-    /// It doubles with each attempt that delivers nothing.
+    /// The timeout doubles with each attempt that delivers nothing.
     pub timeout: Duration,
 }
 

@@ -91,7 +91,7 @@ struct Migration<'a> {
     backend: &'a dyn Backend,
     term: u64,
     transaction_count: u64,
-    /// They hold until another controller writes.
+    /// The conditions hold until another controller writes.
     conditions: Vec<Condition>,
 }
 

@@ -39,7 +39,7 @@ impl Piece {
 pub struct ReplicaReader<'a> {
     replica: &'a Replica,
     file: Option<FileHandle>,
-    /// They cover the blocks up to `next_unlisted_block`, without gaps.
+    /// The pieces cover the blocks up to `next_unlisted_block`, without gaps.
     pieces: VecDeque<Piece>,
     next_unlisted_block: u64,
 }

@@ -39,7 +39,7 @@ pub struct NodeState {
     /// The guards whose labels the node has. Empty if voldrain does not answer.
     pub used_ids: Vec<String>,
     pub is_retired: bool,
-    /// It is marked for deletion, and has a replica or the control store. A retirement is not enough for that.
+    /// The node is marked for deletion, and has a replica or the control store. A retirement is not enough for that.
     pub is_deletion_unsafe: bool,
 }
 
