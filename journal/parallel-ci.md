@@ -69,6 +69,21 @@ The simulations are back at 12 at a time, and run under `SCHED_IDLE`. A shorter 
 On two shared cores, with the test executables of cb455f0f run one after another as `cargo test` does, 1,895 tests passed and none failed. The `cli` tests took 1,005 s and the reconciler's scenarios 1,000 s.
 The simulator's tests ran at nice 19 beside other work, and were stopped after about an hour: 310 of 347 had passed, and none had failed.
 
+## Less CPU time
+
+A run with nothing to compile took 716 s: 545 s with all cores busy, and then 171 s for the two clusters of 30 nodes on an idle machine. The first part is limited by CPU time, so these changes reduce that. The figures are single runs on a loaded machine.
+
+| Change | Gain by itself |
+|---|---|
+| `opt-level = 2` for the crates that the simulator runs, and mimalloc in its tests | One test took 3.4 s of CPU time instead of 6.4 s. The profile was flat, with generic code that level 1 does not inline |
+| The same for the reconciler's scenarios | Rejected: 7.1 s instead of 7.4 s |
+| [Guests without address randomization](guest-emulation.md#faster-emulation) | Programs start four times as fast. The ext4 half of the scenario `snapshots` took 67 s on two loaded cores, against 124 s in CI |
+| The guests with PostgreSQL start first | The longest had started 142 s late |
+| `integrations` runs eight tests at a time, as `tests` does | Its tests add up to 1,040 s, so at most 43 s |
+
+`large-clusters` now waits for `integrations` and for 24 free cores, and no longer for the simulations, which write to no disk and yield their cores at once. It had run on a quiet machine only because the simulations ended last.
+Running `integrations` beside `tests` would save about two more minutes. It was rejected, because both have tests that are judged by the latency of the one disk.
+
 ## Flakiness
 
 No threshold, workload, seed or assertion of a fault test changed, and nothing is retried.
@@ -81,6 +96,7 @@ No threshold, workload, seed or assertion of a fault test changed, and nothing i
 - **Another bug.** `node_restarts_while_the_secret_is_rotated` lost fio to SIGPIPE once, in an overloaded guest, when `cluster stop` stopped its target's node. The node had probably handed over its target, and so skipped the [wait for its hosts](bugs/sigpipe-at-stop.md), while the guest still used that path. That cause is inferred. A node now also waits if a path was recently usable, and the test is unchanged.
 - **The same test, again.** It lost fio to SIGPIPE once more, when a node closed its connections about 25 ms after its last switchover, before the guest had read that. The harness reported a missing counter file, which looked like a race of its own. It now prints the loop's log first.
 - **A volume that is healthy too early.** `replica_in_a_deleted_container_is_rebuilt_in_place_after_every_node_restarts` failed in 7 of 100 runs with ten at a time on three cores, and in none of 60 with four. The volume was reported as healthy and ready before its damaged replica was dropped, and `verify` then skipped that replica.
+- **Two bugs of other software.** QEMU [corrupted a guest's flags](guest-emulation.md#a-double-fault-in-the-kernels-allocator), and kube-scheduler [missed a bound claim](bugs/scheduler-misses-bound-claim.md).
 - **Open.** In one overloaded guest, containerd exceeded its own 10 s limit for handling a container's exit several times, and its backoff delayed the deletion of a pod by six minutes. The cause inside the guest is unknown.
 
 **Wrong guess.** CI seemed to run 28 guest tests. Ten more have no kernel in their names, and ran among the other ignored tests. A comparison of the old and new test lists showed that.
