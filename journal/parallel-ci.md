@@ -80,13 +80,19 @@ A run with nothing to compile took 716 s: 545 s with all cores busy, and then 17
 | [Guests without address randomization](guest-emulation.md#faster-emulation) | Programs start four times as fast. The ext4 half of the scenario `snapshots` took 67 s on two loaded cores, against 124 s in CI |
 | The guests with PostgreSQL start first | The longest had started 142 s late |
 | `integrations` runs eight tests at a time, as `tests` does | Its tests add up to 1,040 s, so at most 43 s |
+| No line tables in CI's build | `voldrain` has 71 MB instead of 230 MB. The build's time was not measured alone |
 
 `large-clusters` now waits for `integrations` and for 24 free cores, and no longer for the simulations, which write to no disk and yield their cores at once. It had run on a quiet machine only because the simulations ended last.
 Running `integrations` beside `tests` would save about two more minutes. It was rejected, because both have tests that are judged by the latency of the one disk.
 
+## On two cores
+
+Every test of `cargo test --workspace` passed on two shared cores at 932d26bc, in three parts. One run covered 1,947 tests with the doctests, which took 2,000 s, 980 s of them for `cli`. Three small executables had been deleted during that run, and ran afterwards.
+The simulator's 377 tests ran by themselves at `opt-level = 2`, and needed 3,190 s of CPU time.
+
 ## Flakiness
 
-No threshold, workload, seed or assertion of a fault test changed, and nothing is retried.
+No threshold, workload, seed or assertion of a fault test in CI changed for these, and nothing is retried.
 
 - **CPU.** Tests without a real clock run at nice 19. The jobs' cores add up to at most the machine's.
 - **Disk.** A rig writes 1.7 GB as it starts, so five rigs are in memory. The one that measures pgbench's gaps stays on the disk, as do all clusters of the Rust tests: tmpfs would replace io_uring with another backend. The build's files are synced before any test starts.
@@ -97,6 +103,9 @@ No threshold, workload, seed or assertion of a fault test changed, and nothing i
 - **The same test, again.** It lost fio to SIGPIPE once more, when a node closed its connections about 25 ms after its last switchover, before the guest had read that. The harness reported a missing counter file, which looked like a race of its own. It now prints the loop's log first.
 - **A volume that is healthy too early.** `replica_in_a_deleted_container_is_rebuilt_in_place_after_every_node_restarts` failed in 7 of 100 runs with ten at a time on three cores, and in none of 60 with four. The volume was reported as healthy and ready before its damaged replica was dropped, and `verify` then skipped that replica.
 - **Two bugs of other software.** QEMU [corrupted a guest's flags](guest-emulation.md#a-double-fault-in-the-kernels-allocator), and kube-scheduler [missed a bound claim](bugs/scheduler-misses-bound-claim.md).
+- **Open: `patch_night` without CPU time.** With four of its small clusters and a starting rig on two shared cores, all four rollouts exceeded the 180 s of the harness. In the two with six nodes, one node after another shed load, and no further wave began.
+  In the two with a slow disk, no wave followed the canary, and the controller logged no event; the cause is unknown. Six further runs on two shared cores passed. The tests are unchanged, and the harness now prints the output of a command that exceeds its timeout.
+- **SeaweedFS can spin.** In one of six starts, and on one rig, its filer and master exchanged messages in a busy loop. That costs a core, and has not failed a request.
 - **Open.** In one overloaded guest, containerd exceeded its own 10 s limit for handling a container's exit several times, and its backoff delayed the deletion of a pod by six minutes. The cause inside the guest is unknown.
 
 **Wrong guess.** CI seemed to run 28 guest tests. Ten more have no kernel in their names, and ran among the other ignored tests. A comparison of the old and new test lists showed that.
