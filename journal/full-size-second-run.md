@@ -77,3 +77,7 @@ The rollout restarted the leader's machine. The node that was killed in its seco
   wait for a target's or a host's machine, which demotion cannot mask. The higher write p99 with it goes with one hot volume's backlog. Its standing deltas added 1.5 s to the retirement, and the wave took 2.4 s longer, which misses their limit of 2 s.
 - **Load shedding causes most switchovers,** and leaves volumes on two replicas: 1,000 at the end of the first wave's run, and 3,500 in overload. That is the price of the short pauses.
 - **The leader's event loop** used 0.41 cores with seed 3, and 0.75 in overload. It would limit a fleet of 1,000 such nodes.
+
+## The last changes, on 60 machines
+
+**Question.** After this run, the shard threads' limit, the sending thread, the cache of replicas and the drain beside a shed replica changed. Do they lengthen the pause on noisy machines? One machine has no steal of its own for each node, and 60 suffice to have a few slow ones.
