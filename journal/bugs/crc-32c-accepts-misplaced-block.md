@@ -56,3 +56,5 @@ and every read takes two replicas. In one run of a debug build on tmpfs, with 16
 **Tests.** `replication/tests/replicators/misplaced_blocks.rs`, of which `single_replica_detects_a_block_that_is_misplaced_before_a_verification`,
 `resync_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release` and `replica_that_is_rebuilt_from_a_misplaced_block_alone_does_not_outvote_the_intact_copy` are expected to
 fail, and `misplaced_block_with_its_own_checksum_needs_a_comparison_if_release_0_2_0_wrote_the_original`. The three `salvage_*` tests failed before. On the real programs, a misplaced block with another seed was returned by 0.3.0 and repaired by this release.
+
+Release 0.5.0 copies from no daemon before 0.4.0, so it has no test of a resync from an older release.

@@ -30,3 +30,5 @@ an older release, each read of a block with a residue is paced until its rewrite
 **Tests.** In `replication/tests/replicators/misplaced_blocks.rs`, these failed before: `block_that_was_read_without_a_second_vote_is_compared_once_the_other_replicas_return`,
 `verification_keeps_the_weak_checksum_of_a_block_until_another_replica_has_voted`, `disputed_block_is_not_returned_while_its_repair_has_no_second_vote`,
 `catch_up_does_not_wait_for_the_vote_of_an_offline_member`, `read_waits_until_an_in_sync_member_with_a_hung_disk_votes_or_is_dropped`, `corrupt_copy_does_not_confirm_a_misplaced_block`, the two `*_does_not_certify_a_misplaced_block_from_a_source_of_an_older_release` and `read_of_a_block_with_a_crc_residue_asks_another_member_if_the_disk_of_the_first_is_late`.
+
+Release 0.5.0 copies from no daemon before 0.4.0, so it has no test of a resync from an older release.

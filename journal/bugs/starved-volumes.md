@@ -62,4 +62,4 @@ the last commits paused the deep writer of `slow_disks.rs` for 6.2 s.
 Expecting only the measured latency while a rate limit has a backlog also gave 8.9 s, but still 17 s at 5 IOPS. It raised the pause of rate-limited
 deep writers on overloaded disks from 2.8 to 7.1 s, and was dropped.
 
-**Tests.** `replicators/log_depth.rs`. `rate_limited_write_takes_under_10_s_on_disks_with_unequal_high_latencies` is expected to fail.
+**Tests.** `replicators/log_depth.rs`. `rate_limited_write_takes_under_10_s_on_disks_with_unequal_high_latencies` was expected to fail, and passes in 0.5.0.
