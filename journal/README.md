@@ -61,6 +61,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [Severity, probes and the cap](verdict-severity.md)
 - [Faster verdicts on a quiet fleet, slower ones on a noisy fleet](backlog-and-noise.md)
 - [Detecting a power loss and a cut link](silent-nodes.md)
+- [Telling a stall from a power loss](stall-or-power-loss.md)
+- [Which failure-detection heuristics are still needed](remaining-heuristics.md)
 - [A silent target, as Linux sees it](silent-target.md)
 - [Reports of silent paths](silent-path-reports.md)
 - [A lost packet costs milliseconds](lost-packets.md)

@@ -73,7 +73,7 @@ Each was switched off in one build, for `bench patch-cycle --scenario fault --no
 
 The code of those heuristics takes no part in a power loss or a host cut. Compilers shared the cores, and while most CPUs are 90% busy a host must repeat its report for 1.5 s, which probably explains the 3 s.
 
-**The final rule has no valid run of this benchmark.** Two runs of 67eaa64d shared their cores with a load average of 140, and their controls were 0.1 to 2.1 s. In the table's order they took 471 and 812, 394 and 417, 325 and 5,160, 933 and 3,426, 1,885 and 585, and 289 and 238 ms.
+**These rules had no valid run of this benchmark at the time**, and [have one now](../docs/benchmarks.md#faults). Two runs of 67eaa64d shared their cores with a load average of 140, and their controls were 0.1 to 2.1 s. In the table's order they took 471 and 812, 394 and 417, 325 and 5,160, 933 and 3,426, 1,885 and 585, and 289 and 238 ms.
 
 | Heuristic | Result |
 |---|---|
