@@ -32,6 +32,10 @@ impl Usage {
         (self.byte_count as f64 * (-(now - self.updated_at).div_duration_f64(USAGE_HALF_LIFE)).exp2()) as u64
     }
 
+    pub fn get_bytes_per_second(&self, now: Timestamp) -> f64 {
+        self.get_bytes(now) as f64 * std::f64::consts::LN_2 / USAGE_HALF_LIFE.as_secs_f64()
+    }
+
     /// Keeps a volume that was idle from stopping the busy ones until its usage has reached theirs.
     pub fn raise_toward(&mut self, now: Timestamp, other: Self) {
         let byte_count = self.get_bytes(now).max(other.get_bytes(now).saturating_sub(MAX_LEAD_BYTES));

@@ -9,9 +9,9 @@ use std::time::Duration;
 use voldrain_storage::{LatencyController, LatencyPolicy, LatencyRound, MAX_QUEUE_DELAY};
 use voldrain_types::{BLOCK_SIZE, Timestamp};
 
-use super::CONTENTION_DURATION;
 use super::grants::DEFAULT_GRANT_BYTES;
 use super::link_congestion::{CongestionSignal, CongestionWindow};
+use super::{CONTENTION_DURATION, Usage};
 
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 /// The first size, as a multiple of the smallest.
@@ -32,6 +32,13 @@ const MIN_SUSTAINED_LATENCY: Duration = Duration::from_micros(2500);
 /// The window of this shard's own disk, which all its targets share, allows this rate at any latency up to
 /// `MAX_QUEUE_DELAY`. A disk that is slow at a lower rate is kept busy by others, and a smaller window would not help.
 const MIN_LOCAL_BYTES_PER_SECOND: f64 = 12e6;
+/// The window holds what a stream of bulk writes sends in this time, up to `BULK_FACTOR` times the smallest size. With
+/// less its parts would not bypass the log, and the disk would be idle between them. journal/bulk-writes.md has the gain.
+const MAX_BULK_DELAY: Duration = Duration::from_millis(20);
+const BULK_FACTOR: usize = 8;
+/// That time is also at most this multiple of the local disk's latency. A link that is slower than the disks is full
+/// with less, and a longer queue would only delay light requests.
+const BULK_LATENCY_FACTOR: u32 = 3;
 /// A gap in the progress of this many usual latencies leaves a backlog, which gets a fraction of that time to clear.
 const LONG_STALL_FACTOR: u32 = 8;
 const RECOVERY_DIVISOR: u32 = 2;
@@ -104,6 +111,9 @@ pub(crate) struct Window {
     pub(super) recovery_end: Timestamp,
     /// The latest period with heavy requests in flight, apart from gaps up to `MAX_HEAVY_GAP`.
     heavy_period: Range<Timestamp>,
+    bulk_usage: Usage,
+    /// The moving average of the time for which the window holds bulk writes.
+    bulk_delay: Duration,
     contended_until: Timestamp,
     /// Until when the window counts as the bottleneck of some volume's writes.
     saturated_until: Timestamp,
@@ -127,6 +137,8 @@ impl Window {
             last_progress_at: Timestamp::ZERO,
             recovery_end: Timestamp::ZERO,
             heavy_period: Range::default(),
+            bulk_usage: Usage::default(),
+            bulk_delay: Duration::ZERO,
             contended_until: Timestamp::ZERO,
             saturated_until: Timestamp::ZERO,
             late_at: Timestamp::ZERO,
@@ -137,6 +149,13 @@ impl Window {
     /// Lowers the latency target for a while, because light requests queue behind this window's.
     pub fn mark_contended(&mut self, now: Timestamp) {
         self.contended_until = now + CONTENTION_DURATION;
+    }
+
+    /// Records that a part of a bulk write is sent, which is a write of at least the smallest size.
+    pub fn record_bulk_part(&mut self, now: Timestamp, length_bytes: usize, local_latency: Duration) {
+        self.bulk_usage.add_request(now, length_bytes);
+        let delay = (local_latency * BULK_LATENCY_FACTOR).min(MAX_BULK_DELAY);
+        self.bulk_delay = (self.bulk_delay * 15 + delay) / 16;
     }
 
     /// Records that a write waits for this window.
@@ -276,8 +295,10 @@ impl Window {
         let min_rate_bytes =
             (latency.min(MAX_QUEUE_DELAY).as_secs_f64() * MIN_LOCAL_BYTES_PER_SECOND) as usize;
         let min_rate_bytes = min_rate_bytes.min(self.granted_bytes.map_or(usize::MAX, |_| self.min_bytes));
+        // Each sender has its own rate, so the queue of all of them together is as long as that of one.
+        let bulk_bytes = (self.bulk_usage.get_bytes_per_second(now) * self.bulk_delay.as_secs_f64()) as usize;
         let policy = LatencyPolicy {
-            min_bytes: min_bytes.max(min_rate_bytes),
+            min_bytes: min_bytes.max(min_rate_bytes).max(bulk_bytes.min(self.min_bytes * BULK_FACTOR)),
             max_bytes: MAX_WINDOW_BYTES,
             step_bytes: min_bytes / 4,
             queue_delay_factor: QUEUE_DELAY_FACTOR,
@@ -304,6 +325,30 @@ mod tests {
             assert_eq!(window.find_room(class, Turn::First), Some(class));
             window.add_charge(Charge::new(Timestamp::ZERO, class, DEFAULT_GRANT_BYTES), false);
             assert_eq!(window.find_room(class, Turn::First), None);
+        }
+    }
+
+    #[test]
+    fn bulk_writes_beside_light_requests_keep_what_they_send_in_the_bulk_delay() {
+        for (interval_ms, local_ms, expected_bytes) in
+            [(1, 9, MIN_BYTES * BULK_FACTOR), (4, 9, MIN_BYTES * 5), (4, 2, MIN_BYTES * 3 / 2)]
+        {
+            let (mut window, interval) = (Window::new(MIN_BYTES, true), Duration::from_millis(interval_ms));
+            let mut now = Duration::from_millis(1);
+            let light_charge = Charge::new(now, Class::Light, BLOCK_SIZE);
+            window.add_charge(light_charge, false);
+            now += Duration::from_micros(100);
+            window.remove_charge(light_charge, Some(now));
+            for _ in 0..2000 {
+                window.mark_contended(now);
+                window.record_bulk_part(now, 2 * MIN_BYTES, Duration::from_millis(local_ms));
+                let charge = Charge::new(now + Duration::from_nanos(1), Class::Heavy, MIN_BYTES);
+                window.add_charge(charge, false);
+                now += interval * 2;
+                window.remove_charge(charge, Some(now));
+            }
+            let size_bytes = window.controller.get_size_bytes();
+            assert!(size_bytes.abs_diff(expected_bytes) < expected_bytes / 50, "{size_bytes} bytes");
         }
     }
 

@@ -17,7 +17,7 @@ use super::member::MemberState;
 use super::read_path::ReadPurpose;
 use super::{Target, TargetEnv};
 use crate::Safeguard;
-use crate::flow::{Class, Direction, Turn, TurnOutcome};
+use crate::flow::{CONTENTION_DURATION, Class, Credits, Direction, Turn, TurnOutcome};
 
 /// Members keep entries in memory until they hear of the commit, so a commit this large does not wait for
 /// `ReplicationConfig::commit_delay`.
@@ -52,6 +52,8 @@ pub(super) struct WritePath {
     commit_logs: CommitLogDetector,
     /// The last part that was logged is a commit. The next commit then does not overtake the first queued write.
     is_last_commit: bool,
+    /// Until then the volume has an established commit log, whose writes follow its bulk writes in the log.
+    commit_log_until: Timestamp,
 }
 
 impl WritePath {
@@ -298,6 +300,15 @@ impl Target {
             {
                 return TurnOutcome::Blocked;
             }
+            let writes = &mut self.queues.writes;
+            let is_established_commit =
+                is_commit && is_busy && writes.commit_logs.is_log_established(blocks.end);
+            if is_established_commit {
+                writes.commit_log_until = now + CONTENTION_DURATION;
+            }
+            let write_bytes = writes.unfinished_write_bytes + writes.get_next_length() as usize;
+            let is_bulk =
+                write_bytes >= env.context.config.min_window_bytes && now >= writes.commit_log_until;
             let mut max_bytes = usize::MAX;
             for member in self.members.iter().filter(|member| member.is_streaming()) {
                 if !member.needs_credit(env.context, class) {
@@ -311,18 +322,22 @@ impl Target {
                     }
                     return TurnOutcome::Blocked;
                 }
-                if is_commit && is_busy && self.queues.writes.commit_logs.is_log_established(blocks.end) {
+                if is_established_commit {
                     window.mark_contended(now);
                 }
                 max_bytes = max_bytes.min(window.get_part_bytes(class));
             }
             let Some(write) = self.queues.writes.take_write_part(max_bytes) else { break };
+            let part_bytes = write.data.as_ref().map_or(0, Bytes::len);
+            if is_bulk {
+                self.record_bulk_part(now, &mut env.context.credits, part_bytes);
+            }
             let flow = &mut self.flows[Direction::Write as usize];
             if self.log.count_unacknowledged() == 0 {
                 flow.progress_at = now;
             }
             // A write counts when its last part is logged, so the volume keeps its turn until then.
-            self.queues.writes.unfinished_write_bytes += write.data.as_ref().map_or(0, Bytes::len);
+            self.queues.writes.unfinished_write_bytes += part_bytes;
             if write.is_last_part {
                 let length_bytes = std::mem::take(&mut self.queues.writes.unfinished_write_bytes);
                 // Otherwise it counts when the demoted member gets it, or the volume would lose its share of that member.
@@ -350,6 +365,18 @@ impl Target {
             }
         }
         TurnOutcome::Finished
+    }
+
+    fn record_bulk_part(&self, now: Timestamp, credits: &mut Credits, length_bytes: usize) {
+        let Some(local) = self.members.iter().find(|member| member.link.is_none()) else { return };
+        let [older_latency, newer_latency] = credits.get_round_latencies(local.get_resource());
+        for member in self.members.iter().filter(|member| member.is_streaming()) {
+            credits.get_window(member.get_resource()).record_bulk_part(
+                now,
+                length_bytes,
+                older_latency.max(newer_latency),
+            );
+        }
     }
 
     /// Widens the first queued write to `whole_bytes`, whose current contents are `contents`.

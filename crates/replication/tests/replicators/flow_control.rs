@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 
+use super::log_depth::FixedLatencyDisks;
 use super::*;
 
 const MIB: usize = 1 << 20;
@@ -59,6 +60,28 @@ fn light_writer_waits_for_a_few_parts_beside_large_or_deep_writers() {
         let written_bytes = cluster.count_responses(0, Ok(())) * length_bytes;
         assert!(written_bytes > capacity_bytes * 9 / 10, "{written_bytes} of {capacity_bytes} bytes");
     }
+}
+
+#[test]
+fn light_writer_leaves_a_bulk_writer_over_1_mib_in_flight_on_disks_with_a_latency_of_2_ms() {
+    let (mut cluster, mut disks) = (Cluster::start(), FixedLatencyDisks::new([2 * MILLISECOND; 3]));
+    // The windows learn a shorter latency, as they do from small writes on an idle disk.
+    (0..20).for_each(|_| _ = cluster.measure_light_write());
+    let (write, mut counts) = (build_write(MIB), [0; 2]);
+    let mut submitted_count = 0;
+    for step in 0..600 {
+        cluster.now += MILLISECOND;
+        let written_count = cluster.count_responses(0, Ok(()));
+        let bulk_writes = (submitted_count..written_count + 8).map(|_| (0, write.clone()));
+        for (volume, write) in bulk_writes.chain((step % 20 == 0).then(|| (1, build_write(4096)))) {
+            let request = HostRequest { tag: volume, ..cluster.build_request(1, volume, write) };
+            cluster.replicators[0].handle_host_request(cluster.now, request);
+        }
+        (submitted_count, counts[step / 300]) = (written_count + 8, written_count);
+        disks.run_replicators(&mut cluster);
+    }
+    // A write takes up to 10 ms: a turn of the disk for its data, two for the log, and the steps of its messages.
+    assert!(counts[1] - counts[0] > 300 / 10, "{counts:?} writes after 300 and 600 ms");
 }
 
 #[test]

@@ -5,12 +5,39 @@ use super::*;
 const QUEUE_DEPTH: usize = 128;
 const THINK_TIME: Duration = Duration::from_millis(50);
 
+pub struct FixedLatencyDisks {
+    latencies: [Duration; 3],
+    queues: [VecDeque<(Timestamp, voldrain_disk_io::Request)>; 3],
+}
+
+impl FixedLatencyDisks {
+    pub fn new(latencies: [Duration; 3]) -> Self {
+        Self { latencies, queues: Default::default() }
+    }
+
+    /// Completes the disk requests that are due, and runs each replicator once.
+    pub fn run_replicators(&mut self, cluster: &mut Cluster) {
+        let now = cluster.now;
+        for (index, queue) in self.queues.iter_mut().enumerate() {
+            let store = cluster.replicators[index].get_store_mut();
+            store.set_time(now);
+            queue.extend(std::iter::from_fn(|| Some((now + self.latencies[index], store.poll_request()?))));
+            while let Some((_, request)) = queue.pop_front_if(|(time, _)| *time <= now) {
+                store.handle_completion(request.execute());
+            }
+            // Keeps `run_replicator` from completing the other requests.
+            cluster.stalled_index = Some(index);
+            cluster.run_replicator(index);
+        }
+    }
+}
+
 /// Runs `QUEUE_DEPTH` writers for 40 s, and returns the longest time that a write took, including its retries.
 fn measure_max_latency(disk_latencies: [Duration; 3], max_iops: Option<u64>) -> Duration {
     let mut cluster = Cluster::start();
     cluster.records[0].rate_limits.max_iops = max_iops.and_then(std::num::NonZeroU64::new);
     cluster.send_records();
-    let mut disk_queues: [VecDeque<_>; 3] = Default::default();
+    let mut disks = FixedLatencyDisks::new(disk_latencies);
     let mut start_times = Vec::from_iter((0..QUEUE_DEPTH as u32).map(|tag| cluster.now + tag * MILLISECOND));
     let mut is_submitted = [false; QUEUE_DEPTH];
     let mut max_latency = Duration::ZERO;
@@ -24,17 +51,7 @@ fn measure_max_latency(disk_latencies: [Duration; 3], max_iops: Option<u64>) -> 
                 cluster.replicators[0].handle_host_request(now, HostRequest { tag: tag as u64, ..request });
             }
         }
-        for (index, queue) in disk_queues.iter_mut().enumerate() {
-            let store = cluster.replicators[index].get_store_mut();
-            store.set_time(now);
-            queue.extend(std::iter::from_fn(|| Some((now + disk_latencies[index], store.poll_request()?))));
-            while let Some((_, request)) = queue.pop_front_if(|(time, _)| *time <= now) {
-                store.handle_completion(request.execute());
-            }
-            // Keeps `run_replicator` from completing the other requests.
-            cluster.stalled_index = Some(index);
-            cluster.run_replicator(index);
-        }
+        disks.run_replicators(&mut cluster);
         for response in cluster.responses.drain(..) {
             is_submitted[response.tag as usize] = false;
             if response.result.is_ok() {
