@@ -7,6 +7,8 @@
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use crate::info::{get_excess_round_trip, read_tcp_info};
+
 /// A shorter interval would add more timer wake-ups than it saves packets.
 const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_SEND_INTERVAL: Duration = Duration::from_millis(128);
@@ -68,8 +70,8 @@ impl SendPacer {
         self.small_send_at = (offered_bytes < MAX_HELD_BYTES && remaining_bytes == 0).then_some(now);
     }
 
-    /// Lets the acknowledgements of `socket` wait for its next send, in proportion to `interval`, and keeps its
-    /// maximum RTO above its round trip.
+    /// Lets the acknowledgements of `socket` wait for its next send, in proportion to `interval`, keeps its
+    /// maximum RTO above its round trip, and ends a collapse of its pacing rate.
     ///
     /// A kernel without `TCP_RTO_MIN_US` refuses this, and then only sends more packets.
     pub fn adjust_ack_delay(&mut self, socket: &impl AsFd, interval: Duration) {
@@ -89,13 +91,19 @@ impl SendPacer {
         }
         if self.sent_at >= self.next_max_rto_check_at {
             self.next_max_rto_check_at = self.sent_at + MAX_RTO_CHECK_INTERVAL;
-            self.adjust_max_rto(socket);
+            let Ok(info) = read_tcp_info(socket.as_fd()) else { return };
+            self.adjust_max_rto(socket, get_excess_round_trip(&info));
+            // BBR takes heavy loss for a policer, and then keeps the rate of that time for 48 round trips. At a few
+            // KB/s that outlasts the congestion and the hosts' timeout. Every process may select Reno.
+            #[cfg(target_os = "linux")]
+            if crate::info::has_collapsed_pacing(&info) {
+                _ = socket2::SockRef::from(socket).set_tcp_congestion(b"reno");
+            }
         }
     }
 
-    fn adjust_max_rto(&mut self, socket: &impl AsFd) {
-        let count =
-            count_max_rto_doublings(crate::read_excess_round_trip(socket.as_fd()).unwrap_or_default());
+    fn adjust_max_rto(&mut self, socket: &impl AsFd, queue_delay: Duration) {
+        let count = count_max_rto_doublings(queue_delay);
         if std::mem::replace(&mut self.max_rto_doubling_count, count) != count {
             _ = crate::set_option(socket.as_fd(), crate::TCP_RTO_MAX_MS, crate::MAXIMUM_RTO_MS << count);
         }
