@@ -51,6 +51,8 @@ Each entry records one design decision: the problem, every option with its numbe
 - [One egress window for a node](egress-window.md)
 - [A congestion window for each link](link-congestion.md)
 - [Where a volume starved on a saturated node](starvation.md)
+- [Bulk writes beside light requests](bulk-writes.md)
+- [Short queues that drop packets](dropping-queues.md)
 - [Shedding the load of a slow node](load-shedding.md)
 
 ## Failure detection

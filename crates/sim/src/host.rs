@@ -317,6 +317,9 @@ impl Process for HostProcess {
                 self.submit_random_request(environment);
             }
         }
+        if environment.network.take_refusal(Machine::Host(self.index)) {
+            self.machine.handle_refused_segment();
+        }
         if self.machine.get_next_deadline().is_some_and(|deadline| deadline <= now) {
             self.machine.handle_timeout(now);
         }

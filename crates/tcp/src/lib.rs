@@ -6,12 +6,14 @@
 
 mod info;
 mod pacing;
+mod segments;
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 pub use info::{read_excess_round_trip, read_tcp_info};
 pub use pacing::{SendPacer, compute_send_interval};
+pub use segments::{SegmentCounter, SegmentSample};
 
 /// From `linux/tcp.h`.
 const TCP_QUICKACK: libc::c_int = 12;

@@ -54,7 +54,8 @@ fn find_common_round_trip(round_trips: impl Iterator<Item = Duration>) -> Durati
 
 #[derive(Default)]
 pub(super) struct HostCongestion {
-    min_timeout: Duration,
+    /// The common one of the nodes' longest recent round trips.
+    pub peak_round_trip: Duration,
     /// The most commands that one lane may have in flight. `None` while the host is not congested.
     pub max_lane_depth: Option<usize>,
     /// The last signal, unless the congestion has ended since.
@@ -66,7 +67,8 @@ pub(super) struct HostCongestion {
 impl HostCongestion {
     /// Returns `timeout`, or more after many nodes have answered late.
     pub fn extend_timeout(&self, timeout: Duration) -> Duration {
-        timeout.max(self.min_timeout)
+        let peak = self.peak_round_trip;
+        if peak > MAX_NOISE_PEAK { timeout.max((peak * TIMEOUT_MULTIPLE).min(MAX_TIMEOUT)) } else { timeout }
     }
 
     /// Follows the round trips of all `nodes`. The limit ends at `queue_depth`.
@@ -80,9 +82,7 @@ impl HostCongestion {
             return;
         }
         self.next_adjustment_at = now + ADJUSTMENT_INTERVAL;
-        let peak = find_common_round_trip(nodes.clone().map(|node| node.peak.get_delay(now)));
-        self.min_timeout =
-            if peak > MAX_NOISE_PEAK { (peak * TIMEOUT_MULTIPLE).min(MAX_TIMEOUT) } else { Duration::ZERO };
+        self.peak_round_trip = find_common_round_trip(nodes.clone().map(|node| node.peak.get_delay(now)));
         // The common one of the present round trips that began at `start` or later.
         let find_round_trip = |start: Timestamp| {
             find_common_round_trip(nodes.clone().map(|node| {

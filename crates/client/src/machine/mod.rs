@@ -11,7 +11,8 @@
 //! - A write carries its timeout in the node's clock, so it cannot follow another host's later write either.
 //! - Nothing is sent on a closed association, so it never answers the round trip that a new target
 //!   requires before it executes writes.
-//! - A waiting request is sent as soon as its volume has a usable path with a free queue slot.
+//! - A waiting request is sent as soon as its volume has a usable path with a free queue slot, unless the host
+//!   is congested.
 //! - A path that returned a path error is not used until an ANA log, requested after that error,
 //!   reports it usable.
 
@@ -24,6 +25,7 @@ mod node_clock;
 mod operation;
 mod peer;
 mod queue;
+mod rate_limit;
 mod routing;
 mod setup;
 mod silence;
@@ -47,7 +49,7 @@ use self::discovery::Discovery;
 pub use self::operation::Operation;
 use self::peer::Peer;
 pub(crate) use self::queue::MAX_QUEUE_DEPTH;
-use self::routing::{Request, VolumeState};
+use self::routing::{LaneKey, Request, VolumeState};
 pub use self::silence::SilenceThreshold;
 use self::timeouts::Timers;
 use crate::config::Settings;
@@ -107,6 +109,7 @@ struct Shared {
     /// The offset of this host's Keep Alive tick, which spreads the ticks of many hosts.
     keep_alive_phase: Timestamp,
     congestion: congestion::HostCongestion,
+    rate_limit: rate_limit::HostRateLimit,
     /// The latest subsystem that has admitted this host. It refuses the host for good once another has taken over.
     admitting_subsystem: Option<Arc<str>>,
 }
@@ -121,6 +124,8 @@ pub struct HostMachine {
     volume_keys: FxHashMap<(Option<Arc<str>>, u32, Uuid), VolumeKey>,
     /// Volumes whose paths or waiting requests changed during the current input.
     changed_volumes: Vec<VolumeKey>,
+    /// The lanes that wait for the host's rate limit, in the order of their turns.
+    paced_lanes: VecDeque<LaneKey>,
     requests: Slab<Request>,
     timers: Timers,
     next_association_serial: u64,
@@ -157,12 +162,14 @@ impl HostMachine {
                 statistics: HostStatistics::default(),
                 keep_alive_phase,
                 congestion: Default::default(),
+                rate_limit: Default::default(),
                 admitting_subsystem: None,
             },
             peers: Slab::new(),
             volumes: Vec::new(),
             volume_keys: FxHashMap::default(),
             changed_volumes: Vec::new(),
+            paced_lanes: VecDeque::new(),
             requests: Slab::new(),
             timers: Timers::default(),
             next_association_serial: 0,
@@ -222,6 +229,11 @@ impl HostMachine {
     /// Reports that `connection` failed or was closed by the peer. This ends its association.
     pub fn handle_closed(&mut self, now: Timestamp, connection: ConnectionId, reason: &str) {
         self.update_connection(now, connection, |_, _| Err(association::Failure::Broken(reason.into())));
+    }
+
+    /// Reports that a queue of the host's own machine has refused a TCP segment of one of its connections.
+    pub fn handle_refused_segment(&mut self) {
+        self.shared.rate_limit.record_refusal();
     }
 
     /// Returns the next event. Events must be acted on in order.

@@ -78,6 +78,8 @@ struct Lane {
     service_time: Duration,
     /// The peer in whose `blocked_lanes` this lane is.
     blocking_peer: Option<usize>,
+    /// Whether this lane is in `paced_lanes`.
+    is_paced: bool,
     completed_at: Timestamp,
     /// Set from a node's pushback, or from the host's congestion, until the lane's backlog is gone. A returned command loses its turn on the node, so
     /// the backlog waits here, in order, and a request times out only if the lane stops moving.
@@ -188,7 +190,8 @@ impl HostMachine {
             self.requests.insert(Request { tag, lane, operation, submitted_at, dispatch: None });
         self.get_lane(lane).waiting.push_back(request_index);
         // A backlog behind the host's limit must not time out while it moves.
-        if self.shared.congestion.max_lane_depth.is_some() {
+        if self.shared.congestion.max_lane_depth.is_some() || self.shared.rate_limit.get_send_time().is_some()
+        {
             let queue_depth = self.shared.settings.config.queue_depth.into();
             self.get_lane(lane).max_in_flight_count.get_or_insert(queue_depth);
         }
@@ -238,6 +241,7 @@ impl HostMachine {
         let deadline = self.get_request_deadline(&self.requests[request_index]);
         let request = &mut self.requests[request_index];
         request.dispatch = Some(Dispatch { peer_index, sent_at: self.shared.now, deadline, lane_depth });
+        self.shared.rate_limit.record_command(self.shared.now, request.operation.get_transfer_bytes());
         let peer = &mut self.peers[peer_index];
         if key.is_large() {
             peer.large_bytes_in_flight += request.operation.get_transfer_bytes();
@@ -268,7 +272,42 @@ impl HostMachine {
                 self.peers[peer_index].blocked_lanes.push_back(key);
                 return;
             }
+            if !self.pass_rate_limit(key) {
+                return;
+            }
             self.send_next_request(peer_index, key);
+        }
+    }
+
+    /// Returns whether the host's rate limit lets `key` send now. If not, the lane waits in `paced_lanes`.
+    fn pass_rate_limit(&mut self, key: LaneKey) -> bool {
+        let Some(send_at) = self.shared.rate_limit.get_send_time() else { return true };
+        if self.paced_lanes.is_empty() && send_at <= self.shared.now {
+            return true;
+        }
+        if !std::mem::replace(&mut self.get_lane(key).is_paced, true) {
+            self.paced_lanes.push_back(key);
+            self.timers.schedule(send_at.max(self.shared.now));
+        }
+        false
+    }
+
+    /// Gives what the host's rate limit allows to the lanes that wait for it, one command each in turn.
+    pub(super) fn dispatch_paced_lanes(&mut self) {
+        while let Some(&key) = self.paced_lanes.front() {
+            if let Some(send_at) =
+                self.shared.rate_limit.get_send_time().filter(|time| *time > self.shared.now)
+            {
+                return self.timers.schedule(send_at);
+            }
+            self.paced_lanes.pop_front();
+            self.get_lane(key).is_paced = false;
+            if let Some(peer_index) =
+                self.volumes[key.volume.0].select_peer().filter(|index| self.has_room(*index, key))
+            {
+                self.send_next_request(peer_index, key);
+            }
+            self.dispatch_lane(key);
         }
     }
 
@@ -278,8 +317,11 @@ impl HostMachine {
             self.has_room(peer_index, key) && self.volumes[key.volume.0].select_peer() == Some(peer_index)
         }) {
             let key = self.peers[peer_index].blocked_lanes.remove(position).expect("position is in range");
-            self.send_next_request(peer_index, key);
-            if self.get_lane(key).waiting.is_empty() {
+            let is_paced = !self.pass_rate_limit(key);
+            if !is_paced {
+                self.send_next_request(peer_index, key);
+            }
+            if is_paced || self.get_lane(key).waiting.is_empty() {
                 self.get_lane(key).blocking_peer = None;
             } else {
                 self.peers[peer_index].blocked_lanes.push_back(key);

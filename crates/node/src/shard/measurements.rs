@@ -2,6 +2,7 @@
 
 use voldrain_nvme::server as nvme;
 use voldrain_replication::{FinishedRequest, Output};
+use voldrain_types::health::LinkSample;
 use voldrain_types::{HostError, HostResponse, PathState, WaitCause, WaitSource};
 
 use super::ShardEvent;
@@ -17,7 +18,10 @@ impl Shard {
             Output::HealthSample(ref mut sample) => {
                 let cpu_time = std::mem::take(&mut self.unsampled_cpu_time);
                 sample.cpu_time_us = cpu_time.as_micros() as u64;
-                sample.add_links(self.connections.take_segment_samples());
+                sample.add_links(self.connections.take_segment_samples().map(|(peer, segments)| {
+                    let (segment_count, lost_segment_count) = (segments.sent_count, segments.lost_count);
+                    LinkSample { peer, segment_count, lost_segment_count, ..LinkSample::default() }
+                }));
             }
             Output::SwitchoverFinished { volume, hold_time } => {
                 self.shards.get_metrics().switchover_hold_seconds.observe(hold_time.as_secs_f64());

@@ -73,6 +73,7 @@ pub(crate) struct InterfaceQueue {
     /// This and the next include retransmissions.
     pub offered_bytes: usize,
     pub dropped_bytes: usize,
+    pub has_refused: bool,
 }
 
 /// The packets of one direction of a connection that a queue has dropped.
@@ -95,6 +96,7 @@ impl InterfaceQueue {
             capacity,
             offered_bytes: 0,
             dropped_bytes: 0,
+            has_refused: false,
         }
     }
 
@@ -103,6 +105,7 @@ impl InterfaceQueue {
         self.offered_bytes += size_bytes;
         if self.idle_at.saturating_sub(now) > self.capacity {
             self.dropped_bytes += size_bytes;
+            self.has_refused = true;
             return None;
         }
         self.idle_at =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use voldrain_types::Timestamp;
 
 use super::delays::{MAX_RETRANSMISSION_TIMEOUT, RETRANSMISSION_TIMEOUT, Retransmission};
-use super::{Network, Socket};
+use super::{Machine, Network, Socket};
 
 impl Network {
     /// Returns when a packet to `socket` has passed the queues of both machines, or else the capacity of the full one.
@@ -24,6 +24,11 @@ impl Network {
             counts.lost_segment_count += 1;
         }
         result
+    }
+
+    /// Returns whether the egress queue of `machine` has dropped a packet since the last call.
+    pub fn take_refusal(&mut self, machine: Machine) -> bool {
+        self.egress_queues.get_mut(&machine).is_some_and(|queue| std::mem::take(&mut queue.has_refused))
     }
 
     /// Returns when a new packet to `socket` has passed the queues, or when it is first retransmitted.

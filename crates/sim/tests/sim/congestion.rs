@@ -241,6 +241,18 @@ fn short_queues_of_all_nodes_drop_little_and_cause_no_reaction() {
 }
 
 #[test]
+fn short_queue_of_a_host_with_three_quarters_of_its_bandwidth_drops_little() {
+    check_loaded_fleet(|world| {
+        world.set_host_bandwidth(0, 4 * BYTES_PER_SECOND);
+        let (drop_share, request_count) = overflow_queues(world, 0, 0)?;
+        assert!(drop_share < 0.15, "the host's queue dropped {drop_share} of its bytes");
+        assert!(request_count >= 8 * 600 / 2, "{request_count} requests in 8 s");
+        world.set_host_bandwidth(0, u64::MAX);
+        check_no_reaction(world)
+    });
+}
+
+#[test]
 fn very_slow_disk_is_excluded_during_congestion() {
     check_loaded_fleet(|world| {
         limit_nodes(world, 0..NODE_COUNT, Some(BYTES_PER_SECOND));

@@ -1,20 +1,29 @@
-//! Reads from `TCP_INFO` how many segments a connection has sent and lost, and whether its peer is silent.
+//! Reads from `TCP_INFO` how many segments a connection has sent and lost.
 
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::time::Duration;
 
-use voldrain_replication::LinkSilence;
-use voldrain_tcp::read_tcp_info;
-use voldrain_types::NodeId;
-use voldrain_types::health::LinkSample;
+use crate::info::{SND_MSS_INDEX, get_wide_field, read_tcp_info};
 
 /// Indexes of 32-bit words in Linux's `struct tcp_info`.
 const UNACKED_INDEX: usize = 6;
-const LAST_ACK_RECV_INDEX: usize = 14;
 const TOTAL_RETRANS_INDEX: usize = 25;
+const BYTES_ACKED_INDEX: usize = 30;
 const DATA_SEGS_OUT_INDEX: usize = 39;
+const BYTES_SENT_INDEX: usize = 50;
+const BYTES_RETRANS_INDEX: usize = 52;
 const DSACK_DUPS_INDEX: usize = 54;
+
+/// The data segments of one connection between two samples.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SegmentSample {
+    /// Includes the other two.
+    pub sent_count: u32,
+    /// Retransmitted segments, without those that the peer received twice.
+    pub lost_count: u32,
+    /// Segments that a queue of this machine refused. TCP sends them again without counting a retransmission.
+    pub refused_count: u32,
+}
 
 /// The kernel's counters of data segments. They wrap around.
 #[derive(Clone, Copy, Default)]
@@ -31,16 +40,17 @@ struct SegmentCounts {
 /// timeout, most retransmissions on a network with jitter are duplicates. The report can take as long as the
 /// delay that caused it, but it precedes the acknowledgement of any later segment.
 #[derive(Default)]
-pub(crate) struct SegmentCounter {
+pub struct SegmentCounter {
     sampled_sent_count: u32,
     /// Its retransmissions are judged once a later segment is acknowledged.
     checkpoint: SegmentCounts,
     reported_loss_count: u32,
+    reported_refused_bytes: u64,
 }
 
 impl SegmentCounter {
     /// Returns the counts since the previous call.
-    pub fn take_sample(&mut self, socket: BorrowedFd, peer: NodeId) -> io::Result<LinkSample> {
+    pub fn take_sample(&mut self, socket: BorrowedFd) -> io::Result<SegmentSample> {
         let info = read_tcp_info(socket)?;
         let counts = SegmentCounts {
             sent: info[DATA_SEGS_OUT_INDEX],
@@ -48,14 +58,35 @@ impl SegmentCounter {
             duplicated: info[DSACK_DUPS_INDEX],
             unacknowledged: info[UNACKED_INDEX],
         };
-        Ok(LinkSample {
-            peer,
-            segment_count: counts
+        let read_bytes = |index| get_wide_field(&info, index);
+        let unacknowledged_bytes = read_bytes(BYTES_SENT_INDEX)
+            .saturating_sub(read_bytes(BYTES_RETRANS_INDEX) + read_bytes(BYTES_ACKED_INDEX));
+        Ok(SegmentSample {
+            sent_count: counts
                 .sent
                 .wrapping_sub(std::mem::replace(&mut self.sampled_sent_count, counts.sent)),
-            lost_segment_count: self.count_new_losses(counts),
-            ..LinkSample::default()
+            lost_count: self.count_new_losses(counts),
+            refused_count: self.count_new_refusals(
+                unacknowledged_bytes,
+                counts.unacknowledged,
+                info[SND_MSS_INDEX],
+            ),
         })
+    }
+
+    /// Linux counts a segment as sent before it offers it to the interface's queue. So the refused bytes are the
+    /// `unacknowledged_bytes` that `flight_count` segments of `segment_bytes` cannot hold.
+    fn count_new_refusals(
+        &mut self,
+        unacknowledged_bytes: u64,
+        flight_count: u32,
+        segment_bytes: u32,
+    ) -> u32 {
+        let segment_bytes = u64::from(segment_bytes.max(1));
+        let new_bytes = unacknowledged_bytes
+            .saturating_sub(u64::from(flight_count) * segment_bytes + self.reported_refused_bytes);
+        self.reported_refused_bytes += new_bytes;
+        new_bytes.div_ceil(segment_bytes) as u32
     }
 
     fn count_new_losses(&mut self, counts: SegmentCounts) -> u32 {
@@ -73,17 +104,6 @@ impl SegmentCounter {
         }
         increase.max(0).cast_unsigned()
     }
-}
-
-/// Returns `None` unless the oldest unacknowledged segment has timed out. A peer whose window is full is not silent.
-pub(crate) fn find_silence(socket: BorrowedFd) -> Option<LinkSilence> {
-    let info = read_tcp_info(socket).ok()?;
-    let [_state, _congestion_state, retransmission_count, _probe_count] = info[0].to_ne_bytes();
-    let [backoff_count, ..] = info[1].to_ne_bytes();
-    // Seven linear timeouts take as long as three that double.
-    let timeout_count = backoff_count.max((u32::from(retransmission_count) + 1).ilog2() as u8);
-    let duration = Duration::from_millis(info[LAST_ACK_RECV_INDEX].into());
-    (retransmission_count > 0).then_some(LinkSilence { duration, timeout_count })
 }
 
 #[cfg(test)]
@@ -117,6 +137,14 @@ mod tests {
     }
 
     #[test]
+    fn bytes_in_flight_are_not_refused_and_refused_ones_count_once() {
+        let mut counter = SegmentCounter::default();
+        let counts = [(3000, 3), (2000, 0), (2500, 1), (2100, 0)]
+            .map(|(byte_count, flight_count)| counter.count_new_refusals(byte_count, flight_count, 1000));
+        assert_eq!(counts, [0, 2, 0, 1]);
+    }
+
+    #[test]
     fn each_sample_counts_the_segments_since_the_previous_one() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
@@ -126,8 +154,8 @@ mod tests {
                 sender.write_all(&[0; 100]).unwrap();
                 receiver.read_exact(&mut [0; 100]).unwrap();
             }
-            let sample = counter.take_sample(sender.as_fd(), NodeId(1)).unwrap();
-            assert_eq!((sample.segment_count, sample.lost_segment_count), (expected_count, 0));
+            let sample = counter.take_sample(sender.as_fd()).unwrap();
+            assert_eq!(sample, SegmentSample { sent_count: expected_count, ..SegmentSample::default() });
         }
     }
 }
