@@ -73,3 +73,29 @@ four need daemons of 0.2.0, two wait for a growth beside an absent node or a hun
 
 Three clusters of six nodes ran a checked load for 170 s. Of 93 freezes of a target, 19 caused that failover. Within 250 ms, 17 of those were followed by a kill of the new target, the old target, a follower or the leader.
 The 469,000 requests had no violation and no error. The rule never applied while the machine's CPUs were saturated, and it was not tried with a power loss.
+
+## Changes that had no directed attempt before 932d26bc
+
+These ran on the release build of 932d26bc, on four cores of an overloaded machine. None found a lost write or a wrong read.
+
+| Change | Attempt | Result |
+|---|---|---|
+| Copies bypass the log from 64 KiB | `interrupted-copies`, with 27 power losses, 15 of them after a copy had begun. Each ext4 disk was on a FUSE file that undid a random part of its unflushed writes, in units of 512 bytes to 1 MiB | No block was lost or repaired. The losses undid only 8,125 sectors in all. No faulty build was run to show that this detects a missing flush. The FUSE program is not in the repository |
+| The bound on each volume's wait, and load shedding | `congestion`, 20 times with 65 faults. The last nine rounds had snapshots, and could draw an overload of 1 MiB requests | Every retirement completed, in at most 12 s. The longest request in one took 7.6 s beside a node at 3 Mbit/s, and 8.2 s on a host at 4 Mbit/s. Two early runs ended on wrong expectations of the check: shed replicas stay out of sync for minutes, and 4 Mbit/s cannot carry an overload's requests in 90 s |
+| The congested host's limit | The client library at 8 and 30 Mbit/s, with queues of 300 and 3,000 packets that came and went, beside eight crashes | No error, and the full rate returned within 5 s. With 12 hosts behind one queue of 100 packets at 16 Mbit/s, in waves, volumes paused for 14 to 16 s |
+| The pacing of demotion requests | 11 throttlings and 7 freezes among 72 faults, beside 467 stalls, with `inherited-lag` between the episodes | Demotion worked each time afterwards. A throttling hits the leader three times in ten, and no counter shows the pacing |
+| Shared ANA groups | Linux 6.1 and 6.12 under fio, while 1,010 volumes became 1,060 during moves and a drain. One guest went on through a node's crash, and back to 1,010 | Each device had one optimized path and its own data. The guests were stopped before fio's result and the kernel logs were read |
+| The delay of a planned stop | A real node, and a host that never reads its ANA log | The I/O queue stays open for 1 s, in 31 of 31 runs. Release 0.4.0 closes it at once. This is now a test. It does not show the SIGPIPE itself |
+
+## Later changes
+
+| Change | Attempt | Result |
+|---|---|---|
+| Stalls of the fleet extend the detection (da04da11) | 40 faults in the audit. Then two nodes froze for 1.3 s before each fault of a third | No violation. After a power loss the longest request took 3.3 s instead of 1.8 s, in one run, before 9f607f37 bounded that |
+| A demotion is requested in the step that makes it due (87d77e7a) | 49 faults, 237 stalls, and 20 stalls of a disk under 64 KiB requests | No violation, and the same CPU time |
+| An accepted old disk is a copy only after its catch-up (54795241) | An old disk was accepted, and the other replica's log was then zeroed or removed. Also 36 faults in the audit | **932d26bc served old data in 2 of 2 rounds.** The fix waited in 6 of 6, and six rounds with a catch-up were exact. A current disk that has lost its identity now waits too, where 932d26bc served exact data |
+| Bulk writes, and a host's rate limit (87c94f7e to 83da346e, in an earlier build) | 57 faults in the audit, and 21 waves behind a dropping queue | No violation or error. The pauses of 14 to 16 s above became 6 to 16 s |
+| Small messages on the sending thread (f8e6703d) | Two saturated volumes through kills, freezes and waves, and 18 faults in the audit | No violation in 6 million requests. The limit on cached writes had no directed attempt |
+| A drain copies a volume whose only destination has shed it (1fde535e) | Three of ten nodes retired beside one at 3 Mbit/s, which was the only schedulable one | **A replica was added and removed every 77 ms,** with 3,500 events in each of two runs. That is fixed, and one further run had no loop. No build finished that drain in 25 s, each named its blockers, and 932d26bc had 17 I/O errors. With free nodes it took 3.5 s |
+| A restored leader waits for later nodes (f5858a65) | Nine restores and rebuilds of the store under load | No violation |
+| One window for a growing backlog (8a9f5921) | Two slow disks without demotion, with and without the deleted rule | One verdict with it, and none without it. That is too few runs for a conclusion |
