@@ -6,6 +6,30 @@ Every request waited for all three nodes of its volume. When one node stalled fo
 Acknowledging on any two of three was rejected, because an in-sync replica would then lack writes, and no lone survivor could resume. A drop through the store
 costs a commit for each volume. So the leader takes the late member out of sync in memory ([the rules](../docs/protocol.md#demotion)).
 
+## The goals and their results
+
+| Goal | Result | Evidence |
+|---|---|---|
+| In a stall of 300 ms, at most 3% of the requests take over 10 ms on volumes with only a replica there | Met: at most 0.4% in 24 runs | [Eight cases, three runs each](#a-demotion-that-is-due-in-the-past) |
+| None of them takes over 30 ms | Met in 23 runs. **Missed in one, with 64 ms**, for a disk and 64 KiB. The cause is unknown | The same |
+| At most 5% on volumes whose target has the stalled disk | Met: at most 1.9% in 12 runs | The same |
+| A healthy cluster pays at most 3% more CPU | Met: 1.2, 2.7 and 1.3% | [Three runs](#the-cost-in-a-healthy-cluster) |
+| Standing deltas add at most 2 s to a wave at full size | They added 1.5 s to the retirement. **The whole wave took 2.4 s longer.** The rest was in the drain and the catch-up. Two waves with demotion differed by 13 s, so one pair cannot settle it | [One pair of runs on 300 machines](full-size-second-run.md#findings) |
+| The memory of all windows is bounded for each node | Met: the backlogs stop growing at an eighth of `buffer_memory` in all, and at a quarter no member stays demoted | `backlogs_of_all_volumes_of_a_shard_share_one_memory_limit` and `full_window_blocks_writes_until_the_demoted_member_catches_up` |
+| At its budget's limit the leader serves 1,000 nodes, and no demotion writes to the store | 200,000 grants and the heartbeats take 0.49 s of each second, with no transaction. That is the reconciler alone. **With sockets it is not shown:** 300 real nodes took 0.41 to 0.75 of the event loop's core | [The leader's load](leader-load.md), [on 300 machines](full-size-second-run.md#findings), and `grant_and_readmission_change_no_record` |
+| A stalled target pauses a Linux host for at most 450 ms | **Missed:** medians of 567 to 923 ms. The detection alone takes 300 to 400 ms | [A stalled target](#a-stalled-target) |
+| Targets leave a node that stalls repeatedly | Met | The reconciler's `repeated_stalls` scenarios |
+| It is on by default after the upgrade, and `set volume`, manifests and the StorageClass turn it off | Met. The StorageClass's parameter is tested only as far as its parsing | `demotion_is_allowed_only_once_every_node_is_upgraded` and `command_and_manifest_turn_demotion_off` |
+| `get volumes`, the page and the metrics show lagging members | Met. The metrics only counted demotions until `voldrain_replicas_lagging` was added | `write_beside_a_frozen_replica_survives_the_crash_of_the_target`, and a test of the page with an altered response |
+| The guarantees and the changelog state what is lost | Met | [The guarantees](../docs/guarantees.md), [the costs](../docs/demotion.md#what-it-costs) and [the changelog](../CHANGELOG.md#demotion) |
+| Heuristics that the fault benchmark no longer needs are deleted | **Few were:** tests or other workloads need most of them | [Removal of each](remaining-heuristics.md) |
+| The simulator finds the 25 wrong variants | Met | [The variants](#the-wrong-variants-in-the-simulator) |
+| 20,000 fresh seeds with stalls and changes of leader pass | Met: 28,500, of which 20,250 ran on one build | [Fresh seeds](#fresh-seeds) |
+| An independent check confirms the first promise in stalls, crashes, power losses and the upgrade from 0.4.0 | Met | [The audit](adversarial-tests-0.5.0.md#the-first-promise-with-demotion) |
+| The reproductions of earlier bugs run again | 137 of 139 pass, two of them adapted. One is an accepted limit, and **one fails on saturated cores**. The ten for Kubernetes were not run | [The earlier bugs](#the-earlier-bugs) |
+| fio and PostgreSQL run on a Linux guest while nodes stall | Met | `fio_and_postgres_survive_stalls_and_a_killed_target_beside_a_lagging_replica` |
+| The gain by itself on noisy machines is recorded | The worst pause was 0.57 s with it and 1.3 s without on 150 machines, but **1.3 s with it and 1.0 s without on 300**. Each is one pair of runs | [20](#on-against-off-on-noisy-machines), [150](slow-machine-pilots.md) and [300 machines](full-size-second-run.md#findings) |
+
 ## Where the code differs from the design
 
 The design's safety rules were model-checked. The first two of these changes were added to the model afterwards, and the others were only reasoned and simulated.
@@ -199,25 +223,30 @@ Four switches are in the leader, so the simulator compiles the reconciler a seco
 
 Four of five random seeds now allow demotion. That alone exposed [a lost write](bugs/old-disk-vouches-for-unreadable-log.md) in the existing seeds, and a race in the simulated operator. Neither was caused by demotion.
 
-The goal of 20,000 fresh seeds of `voldrain-sim --stalls` is missed. A seed has 24 stalls and 9,800 requests, and costs about 1.5 s of a core in a release build, with a flat profile. So the goal needs over 8 core-hours.
+A seed of `voldrain-sim --stalls` has 24 stalls and 10,000 requests. It costs 1.6 s of a core in a release build, with a flat profile, and 1.2 s with profile-guided optimization for the native CPU. Both builds gave the same counts for two seeds.
 
 | Code | Seeds | Failures |
 |---|---|---|
 | cb455f0f | 6,500 from 1,000,000 | 0 |
 | 14d73d9b with the changes of 69ccca2d to 50960b0c, and a first version of the stalled target's failover | 6,000 from 2,000,000 | 0 |
+| 932d26bc | 2,800 | 0 |
+| 932d26bc with the change of 87d77e7a | 20,250 | 0 |
+| 8a9f5921 | 5,450 | 0 |
 
-Neither has the later changes to switchovers beside a lagging member, load shedding or congestion control. Those have run only the seeds of the tests.
+The last three builds shared the seeds 40,000,000 to 40,014,799, 41,000,000 to 41,001,549 and 42,000,000 to 42,012,149. Those had 285 million requests, 234,000 failovers and 11.6 million early writes. None has the changes to congestion control of 87c94f7e to 83da346e.
 
 ## The earlier bugs
 
-With 50960b0c and the failover of stalled targets, 131 of the 139 reproductions outside Kubernetes pass. Demotion causes none of the other results.
+With 50960b0c, 131 of the 139 reproductions outside Kubernetes passed. They ran again with 7aedb024, on five cores that the simulator kept saturated. 135 passed as they are written, two passed in an adapted form on 932d26bc with the change of 87d77e7a, and two showed their bug.
 
-| Reproductions | Result |
-|---|---|
-| Clones on different nodes | Shows its bug, which is among the assumptions |
-| Four that mix in daemons of 0.2.0 | Not run: they need that release, whose daemons are now refused |
-| Staging that starves the node plugin | Not run: the plugin was not built |
-| Growth beside a stale node, and attachment beside a hung disk | Do not reach their scenario, because `grow` waits for the absent node's confirmation |
+| Reproduction | Finding | Result |
+|---|---|---|
+| A refused process converts a disk; a deletion before the upgrade returns; an old node erases the members' disks; an old standby drops them (4) | Outdated scripts. They mix in daemons of 0.2.0, which are now refused | All pass with 0.4.0 as the older release |
+| Staging starves the node plugin | The earlier run lacked the plugin's executable | Passes: 330 volumes in 3.1 s, and no call over 0.02 s |
+| A growth beside a partitioned node hangs Linux | An outdated script. It expects `grow` to finish without that node, but [a growth now waits for every node](two-phase-growth.md) | Passes with `--no-wait`. The device grows after the node's return, and no write fails or hangs |
+| A hung disk blocks `attach`, `detach` and `grow` | `attach` and `detach` take 0.1 s. **`grow` waits for that disk, which it did not in 0.4.0.** That is the price of the same rule, and a [known issue](../docs/known-issues.md) | Passes if it expects that wait. The growth finishes when the disk resumes |
+| Clones on different nodes both write | Open, as in 0.4.0. Two clones with one path each send the same bytes as one plain NVMe host with two paths, so no node can tell them apart | Shows its bug |
+| A slow disk gets no verdict with several shards | It passed before. **On saturated cores no verdict came within 30 s,** twice with 7aedb024 and once with 932d26bc. The rule that withholds it was not identified | Passed in one run without the simulator on its cores |
 
 ## Stalls of a disk with 64 KiB
 
@@ -237,13 +266,43 @@ share of the requests in a stall that took over 10 ms, and the longest request o
 | The same with 64 KiB | 3.7, 2.1, 1.3%; 42, 51, 45 | 1.3, 1.4, 0.5%; 44, 41, 37 | 0.7, 0.4, 2.1%; 41, 18, 51 |
 
 Every share meets its goal, and the limit of 30 ms is missed with 64 KiB. So the guess explained little. Where that was recorded, the longest writes began in the middle of a stall, and none took much over the shard's tick of 50 ms.
-With 64 KiB the stalled disk's window fills. The probable cause, from reading the code: a write that it refuses finds its demotion due in the past, which sets no timer, and waits for the next tick.
-Calling `update_demotion` again in that step should cure that. It is left out, because it has run neither on real processes nor through all the simulator's tests.
+
+## A demotion that is due in the past
+
+With 64 KiB the stalled disk's window fills. A target looked for a late member at the start of its step, and set a timer at its end. A write that the window refused in between found its demotion due in the past, which set no timer, so it waited for the tick.
+The simulator shows that with one write to each of 16 idle volumes: 48.6 ms before, and under 15 ms after.
+
+| Option | Verdict |
+|---|---|
+| Look again whenever a write has just been refused | It passes that test, but covers one cause and adds a third search |
+| **Look at the end of the step, and at its start only under a grant** | Chosen (87d77e7a). A request for a grant need not precede any completion, so whatever became due is acted on. A healthy volume searches once instead of twice |
+
+The builds before and after that change ran in turn on an idle 32-core AMD EPYC machine with at most 0.4% steal. The load is that of [the first measurement](#gain-by-itself), with five stalls and three runs, two cases at a time with 64 KiB and four with 4 KiB. The controller was moving replicas in every run.
+Each cell has the share of the requests in a stall that took over 10 ms, and the longest of those requests in ms.
+
+| Stall, and volumes | Before | After | Before, in mid wave | After, in mid wave |
+|---|---|---|---|---|
+| A process; only a replica there | | 0.3, 0.1, 0%; 14, 11, 9 | | 0.2, 0.1, 0%; 11, 18, 8 |
+| The same with 64 KiB | | 0, 0, 0%; 10, 8, 9 | | 0, 0, 0%; 8, 8, 10 |
+| A disk; only a replica there | | 0.2, 0.1, 0%; 11, 10, 8 | | 0.4, 0, 0%; 13, 11, 8 |
+| The same with 64 KiB | 1.0, 0, 0.2%; 20, 9, **45** | 0, 0, 0.2%; 9, 10, **64** | 1.0, 0.8, 0.6%; **64, 39, 50** | 0, 0.1, 0%; 12, 10, 9 |
+| A disk; the target there | | 1.2, 0, 0%; 14, 9, 8 | | 1.9, 0.3, 0%; 17, 13, 8 |
+| The same with 64 KiB | 2.2, 0.3, 0%; 64, 281, 9 | 0.2, 0.3, 0.1%; 129, 286, 282 | 2.4, 0.7, 0.2%; 43, 40, 17 | 0, 0, 0.2%; 8, 10, 13 |
+
+Outside the stalls, one request of a volume with only a replica there took 33 ms, in a run whose control without any stall had 40 ms.
+
+The waits late in a stall, when the window is full, are gone. Two kinds remain, and neither cause was measured:
+
+- One run had four writes of 34 to 64 ms, which began 52 to 153 ms into a stall. No bystander took over 7 ms in that run.
+- A few writes of volumes whose target has the stalled disk wait for the whole stall, before and after the change. From the code, the probable cause is a replica move: that node cannot save the new record, so its requests name an old membership and are refused.
 
 ## The cost in a healthy cluster
 
 Eight nodes on the same machine served 240 volumes on tmpfs at 22,000 IOPS, while the setting changed in the order on, off, off, on, twice. In three runs the nodes' CPU for each request was 3.9, 3.1 and 2.6% higher with demotion,
-at about 116 µs. The first interval of each run was on, and the most expensive. The second half of each run alone gives 2.8, 1.7 and 0.1%. So the cost is near the goal of 3%, and not clearly below it.
+at about 116 µs. The first interval of each run was on, and the most expensive. The second half of each run alone gives 2.8, 1.7 and 0.1%. So the cost was near the goal of 3%, and not clearly below it.
+
+A profile put about 2% of a node's time into the search for a late member, which ran twice in each step and passed over the members up to three times. With one search of one pass, and a warm-up of 5 s, three runs gave **1.2, 2.7 and 1.3%**, at about 119 µs.
+Intervals with the same setting differ by up to 4%, and the earlier build was not run with the warm-up, so the change's own share of that gain is not established.
 
 ## A stalled target
 
