@@ -81,3 +81,16 @@ The rollout restarted the leader's machine. The node that was killed in its seco
 ## The last changes, on 60 machines
 
 **Question.** After this run, the shard threads' limit, the sending thread, the cache of replicas and the drain beside a shed replica changed. Do they lengthen the pause on noisy machines? One machine has no steal of its own for each node, and 60 suffice to have a few slow ones.
+
+**Answer.** No difference exceeds the spread between runs, although both runs without a condition paused longer with the later build. The later build is 83da346e, which also has the rule for bulk writes and the client's rate limit. The method is that of
+[the pilots](slow-machine-pilots.md), with waves of two nodes, or five with the hog. Steal averaged 11 to 16%. No run had an I/O error or a wrong read, and all took 46 core-hours.
+
+| Each figure is one run | Worst pause, s: before; after | Wave, s | IOPS, thousands | Failovers in the prefill |
+|---|---|---|---|---|
+| 80,000 IOPS | 0.59; 1.5 | 3.0; 4.1 | 86; 86 | 0; 0 |
+| The same with seed 3 | 0.71; 0.90 | 4.4; 3.5 | 86; 86 | 0; 0 |
+| Two machines lose 85 and 90% of their CPU | 0.96; 0.88 | 10.8; 7.4 | 86; 86 | 0; 168 |
+| 400,000 offered | 1.3; 1.3 | 9.4; 6.8 | 345; 359 | 0; 0 |
+
+The later build counts packets on the right interface: 7.2 a request, and 2.8 in overload. The node's CPU time is the same in both builds. In both overloaded runs the benchmark reported that the drain had copied about 20 MB without need. No
+replica was added, so those bytes were probably catch-ups of shed or lagging replicas, which that check cannot tell from a drain's.
