@@ -111,7 +111,7 @@ voldrain bench patch-cycle --nodes 30 --iops 400000 --layout uneven --dir /dev/s
 The processors are the limit, and all nodes are late together. A request takes about 73 µs in the nodes and 28 µs in the load generators, where 32 cores allow 80 for both. Fewer packets gain nothing here, because long rounds already batch the messages.
 A profile of smaller clusters is flat: the nodes' own code is about 55% of their time, and apart from copies none of its functions exceeds 2%. The 32-core run was not profiled, so its large share in the kernel is unexplained.
 
-## The release's figures
+## With a limit of 55% on a thread
 
 The tables above predate [the limit of 55% on a thread's busy time](shard-threads.md#fewer-threads-than-shards). The binary of `packaging/build-image` then took turns with 0.4.0 three times, on 32 AMD EPYC cores, with runs of 2.5 to 4 s. That build took 13.5 minutes, and its image held the optimized binary.
 
@@ -127,9 +127,9 @@ The tables above predate [the limit of 55% on a thread's busy time](shard-thread
 | 1 MiB writes | 620 to 773 | 875 to 1,066 | **1.56** | 1.39 |
 | 4 KiB writes on the disk, thousands a second | 24 to 27 | 23 to 28 | 1.05 | |
 
-**The CPU goal conflicts with the tail.** It was nearly met only with one thread that was about 80% busy, which has the longer pauses under steal. Without steal, the limit of 85% saved 23% at the same p99. The higher p99 of reads on the disk is not explained.
+**The CPU goal conflicts with the tail.** It was nearly met only with one thread that was about 80% busy, which has the longer pauses under steal. Without steal, the limit of 85% saved 23% at the same p99. The higher p99 of reads on the disk comes from [the disk's interrupts](disk-submission.md#the-read-p99-on-a-disk-with-one-queue).
 
-**Sends on an unused thread**, alone in a plain build with three alternating runs, took 1 MiB reads from 1,145 to 1,258 MiB/s up to 1,358 to 1,575, and writes from 726 to 906 up to 908 to 1,030. For batches of 4 KiB it lowered reads from 158,000 to 176,000 a second down to 147,000 to 156,000, so it applies only to payloads of 64 KiB. Small requests remain bound by their shard's one thread.
+**Sends on an unused thread**, alone in a plain build with three alternating runs, took 1 MiB reads from 1,145 to 1,258 MiB/s up to 1,358 to 1,575, and writes from 726 to 906 up to 908 to 1,030. For batches of 4 KiB it lowered reads from 158,000 to 176,000 a second down to 147,000 to 156,000, so it first applied only to payloads of 64 KiB.
 
 | The patch cycle of 30 nodes, with `--away 3s` | Offered, thousands of IOPS | Completed | Worst pause, s | Failovers |
 |---|---|---|---|---|
@@ -141,6 +141,64 @@ The tables above predate [the limit of 55% on a thread's busy time](shard-thread
 The completed rates include the probe volumes. At 400,000 IOPS at most 1.2 cores are idle and the load generators take eight, so the pause of 50 ms is missed for lack of CPU. The 328 to 592 failovers above came from a build before 3288e27e, which ended [the verdicts on the disks of threads that wait for a CPU](link-congestion.md#slow-disks-and-slow-cpus). That cause is inferred.
 
 **SPDK** 25.05.1 ran as in [the earlier comparison](engine-goals.md#against-spdk), but for 10 s, with replicas of 256 MiB, and on four cores of a busy Xeon machine. The nodes had a log and a cache of 32 MiB. In two rounds, skewed durable writes ran at 15,700 and 14,900 a second on SPDK, 14,200 and 18,900 on a plain build, and 14,500 and 18,800 on 0.4.0. So twice SPDK is still missed, with 0.9 to 1.3, for the reasons given there.
+
+## From 0.52 to 0.87
+
+The optimized build of 9fc57a85 had cost 0.52 times 0.4.0's CPU. These plain builds took turns three times on 32 AMD EPYC cores without steal, under one load generator.
+
+| Build | tmpfs, µs | Read p99, ms | Disk and TLS, µs | Read p99, ms |
+|---|---|---|---|---|
+| 0.4.0 | 216 to 225 | 1.4 to 1.5 | 305 to 315 | 1.6 to 1.9 |
+| 9fc57a85, which splits a thread at rounds of 0.5 ms | 120 to 125 | 2.3 to 4.9 | 190 to 223 | 5.9 to 10.8 |
+| The later code with that rule, and a limit of 55% during stalls | 136, 137, 176 | 2.1 to 2.5 | 253 to 279 | 3.2 to 3.5 |
+| The later code with the limit of 55% | Not run | | 267 to 273 | 3.2 to 3.8 |
+
+**The number of threads explains most of the difference, and 0.52 had not kept the p99.** Its comparison was with a 0.4.0 whose p99 was 1.9 to 4.9 ms, on a machine that ran three clusters. On a quiet one, a single thread has 1.5 to 3 times 0.4.0's p99. So that rule was not restored.
+
+The code that was added since then costs about 10% on one thread: 136 against 124 µs here, and 108 to 112 against 99 to 105 µs on five Xeon cores. Demotion's functions are 1.8% of the profile. The rest has no single entry, and was not removed.
+
+| Where a request's time goes: one thread, tmpfs, plain build, Xeon | Share of 116 µs |
+|---|---|
+| Sending, of which 28 points are the kernel's, with the receiver's softirq and wake-up | 31% |
+| Receiving and `epoll_wait` | 13% |
+| Writing and reading tmpfs | 9% |
+| The engine: log, writeback, reads and completions | About 17% |
+| The replicator | About 13% |
+| NVMe, routing, the event loop and the rest | About 17% |
+
+## The last changes
+
+| Change, by itself | Without | With | Measured |
+|---|---|---|---|
+| [A limit of 85% while threads rarely stall](shard-threads.md#the-rules-of-release-050) (90fa26c5), µs | 183 to 196 | 147 to 154 | The fixed limit in the packaged build above. The rule for stalls was not measured alone |
+| The sending thread also takes batches of small messages (f8e6703d): one volume's 4 KiB writes, thousands a second | 64 to 72 | 74 to 78 | Plain build, EPYC, three alternating runs |
+| Its reads | 167 to 172 | 165 to 168 | The same. An earlier build had lost 7% |
+| Its writes; reads on five busy Xeon cores | 56 to 60; 152 to 187 | 60 to 67; 196 to 201 | Three alternating runs of 1.5 s |
+| No cached writes for a replica that is not read (78ce9a11): 4 KiB writes | 74 to 78 | 82 to 85 | Plain build, EPYC, with a switch that cached no write |
+
+Handing over only batches of 160 KiB was worse: 70 to 74 thousand writes and 150 to 159 thousand reads. The cache's rule has a price that was not measured: after a switchover, the new target reads recently written blocks from its disk.
+
+## The release's figures
+
+The builds of ba3f776e took turns with 0.4.0 three times, on 32 AMD EPYC cores and one virtio disk under ext4. The packaged binary generated all loads, for 4.2 s, and for 2 s on one volume. Each cell has the runs in order, and each ratio compares the medians.
+The machine was noisy: the runs with an asterisk had 1 to 4% steal, and the three patch cycles lost 6.4, 2.4 and 0.5 cores. Three later commits to flow control are not included.
+
+| Goal | 0.4.0 | `cargo install` | Packaged | Ratios of both; goal | What stands in the way |
+|---|---|---|---|---|---|
+| CPU a request on tmpfs, µs | 234\*, 221, 220 | 210, 185, 170 | 152, 196\*, 140 | 0.84, **0.69**; 0.5 | The p99. One thread costs 0.52 but has at least 1.5 times the p99, so a node runs two. Even one thread spends half of its time in the kernel, mostly on the six messages |
+| On the disk with TLS | 316\*, 319, 304 | 272, 281, 270 | 230, 229, 223 | 0.86, **0.73**; 0.6 | The disk's interrupts. Without their CPU it is 189, 189 and 208 µs, or 0.60 |
+| Read p99 on tmpfs, ms | 4.0\*, 1.6, 1.5 | 1.9, 4.0, 1.7 | 1.6, 7.2\*, 1.7 | 1.21, **1.08**; 1 | Two threads queue slightly longer than four. The p50 is 7% lower |
+| On the disk with TLS | 7.6\*, 2.0, 1.6 | 4.3, 3.6, 3.7 | 3.0, 3.0, 2.6 | 1.88, **1.53**; 1 | [The disk's interrupts](disk-submission.md#the-read-p99-on-a-disk-with-one-queue). Without their CPU it is 1.5 to 1.6 ms, and with `inline_submission = false` 1.5 to 1.7 |
+| Packets a request on 300 machines, plain build | | **7.4 to 8.9**, and 3.2 in overload | | 6, and fewer in overload | [TCP acknowledges each reply on an idle connection](packets.md#the-count-on-300-machines), 2.0 packets a request. Fewer needs another protocol |
+| 400,000 IOPS on 32 cores: thousands completed; pause, s | | | 253, 353, 400; **1.9, 0.79, 0.52** | 400; 0.05 | The CPU. In the last run the nodes took 21.7 cores and the load generators 8.2, and 1.0 was idle. An earlier build paused for 75 ms at 300,000. No run had a failover |
+| One volume: 4 KiB reads, thousands a second | 138, 168, 173 | 136, 127, 154 | 179, 178, 172 | 0.81, **1.05**; 1.55 | The shard's one thread is 93 to 98% busy, and its profile is flat: a third is the engine. On the Xeon the generator's one thread was 75% busy at 145,000 |
+| 4 KiB writes | 65, 70, 78 | 73, 55, 83 | 103, 98, 102 | 1.04, 1.45; 1.37 | Met |
+| 1 MiB reads, MiB/s | 1,029, 948, 983 | 1,219, 1,040, 1,588 | 1,393, 1,350, 1,418 | 1.24, 1.42; 1.28 | Met |
+| 1 MiB writes | 554, 643, 677 | 880, 673, 1,101 | 999, 906, 1,178 | 1.37, 1.55; 1.39 | Met |
+| Skewed durable writes, times SPDK | | **0.9 to 1.3** in [an earlier build](#with-a-limit-of-55-on-a-thread) | | 2 | Not run again. [The earlier comparison](engine-goals.md#against-spdk) has the limits |
+| A commit log on a busy volume, and a bulk writer beside light requests | | | | 1.5 times; 85% | [The benchmarks](../docs/benchmarks.md#overload) have the figures, and [link-congestion.md](link-congestion.md#commit-logs-and-bulk-writes) the limits |
+
+**One volume's 4 KiB reads are worse than before.** The previous packaged build had 1.19. The plain build had equalled 0.4.0 an hour earlier on a quiet machine, with 0.99 after the change to the sending thread. That change costs these reads 2 to 7% on EPYC, and gains 20% on the Xeon. The rest of the difference is unexplained, and may be this run's steal.
 
 ## What stands in the way
 

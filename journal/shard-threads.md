@@ -121,6 +121,8 @@ In this plain build the nodes take 9 to 12% less CPU. **The price is in the tail
 
 Without steal the rules differ little in the pause, so the regression belongs to noisy machines, and one round here shows that. The limit of 55% gives up the whole saving at this load in a plain build, and keeps it for lighter loads and faster builds. The catch-up is still about 0.1 s longer than with a thread for each shard, probably because the returning node starts on one thread.
 
+**The limit of 55% now applies only during stalls** (90fa26c5). Otherwise it is 85%, which [saves 23% of the CPU time](request-cost.md#the-last-changes). This comparison of patch cycles was not repeated with that rule, and the runs on 300 machines predate it.
+
 **The hop between shards.** Moving a host's association to its volume's shard had gained 8% in a prototype. It was not built. Between the shards of one thread the hop is a push to a vector and a short iteration, with no wake-up. Between two busy threads it is a pipeline, which raises one volume's rate.
 
 **Links in turn.** A shard read `TCP_INFO` of every link that had sent, every 90 ms. With 299 peers that is about 400 system calls, during which the thread's other shards would now wait too. It samples 64 links at a time. This is counted, not measured.
