@@ -187,7 +187,7 @@ The machine was noisy: the runs with an asterisk had 1 to 4% steal, and the thre
 |---|---|---|---|---|---|
 | CPU a request on tmpfs, µs | 234\*, 221, 220 | 210, 185, 170 | 152, 196\*, 140 | 0.84, **0.69**; 0.5 | The p99. One thread costs 0.52 but has at least 1.5 times the p99, so a node runs two. Even one thread spends half of its time in the kernel, mostly on the six messages |
 | On the disk with TLS | 316\*, 319, 304 | 272, 281, 270 | 230, 229, 223 | 0.86, **0.73**; 0.6 | The disk's interrupts. Without their CPU it is 189, 189 and 208 µs, or 0.60 |
-| Read p99 on tmpfs, ms | 4.0\*, 1.6, 1.5 | 1.9, 4.0, 1.7 | 1.6, 7.2\*, 1.7 | 1.21, **1.08**; 1 | Two threads queue slightly longer than four. The p50 is 7% lower |
+| Read p99 on tmpfs, ms | 4.0\*, 1.6, 1.5 | 1.9, 4.0, 1.7 | 1.6, 7.2\*, 1.7 | 1.21, **1.08**; 1 | Requests probably queue longer on two threads than on four. The p50 is 7% lower |
 | On the disk with TLS | 7.6\*, 2.0, 1.6 | 4.3, 3.6, 3.7 | 3.0, 3.0, 2.6 | 1.88, **1.53**; 1 | [The disk's interrupts](disk-submission.md#the-read-p99-on-a-disk-with-one-queue). Without their CPU it is 1.5 to 1.6 ms, and with `inline_submission = false` 1.5 to 1.7 |
 | Packets a request on 300 machines, plain build | | **7.4 to 8.9**, and 3.2 in overload | | 6, and fewer in overload | [TCP acknowledges each reply on an idle connection](packets.md#the-count-on-300-machines), 2.0 packets a request. Fewer needs another protocol |
 | 400,000 IOPS on 32 cores: thousands completed; pause, s | | | 253, 353, 400; **1.9, 0.79, 0.52** | 400; 0.05 | The CPU. In the last run the nodes took 21.7 cores and the load generators 8.2, and 1.0 was idle. An earlier build paused for 75 ms at 300,000. No run had a failover |
@@ -198,7 +198,7 @@ The machine was noisy: the runs with an asterisk had 1 to 4% steal, and the thre
 | Skewed durable writes, times SPDK | | **0.9 to 1.3** in [an earlier build](#with-a-limit-of-55-on-a-thread) | | 2 | Not run again. [The earlier comparison](engine-goals.md#against-spdk) has the limits |
 | A commit log on a busy volume, and a bulk writer beside light requests | | | | 1.5 times; 85% | [The benchmarks](../docs/benchmarks.md#overload) have the figures, and [link-congestion.md](link-congestion.md#commit-logs-and-bulk-writes) the limits |
 
-**One volume's 4 KiB reads are worse than before.** The previous packaged build had 1.19. The plain build had equalled 0.4.0 an hour earlier on a quiet machine, with 0.99 after the change to the sending thread. That change costs these reads 2 to 7% on EPYC, and gains 20% on the Xeon. The rest of the difference is unexplained, and may be this run's steal.
+**One volume's 4 KiB reads are worse than before.** The previous packaged build had 1.19. The plain build had equalled 0.4.0 an hour earlier on a quiet machine, with the change to the sending thread. That change costs these reads 2 to 7% on EPYC, and gains 20% on the Xeon. The rest of the difference is unexplained, and may be this run's steal.
 
 ## What stands in the way
 
