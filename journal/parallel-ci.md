@@ -33,7 +33,7 @@ Little of this is limited by cores. Most of it waits for timers, or for a guest 
 | One rig for each scenario | Rejected. Most scenarios take less time than the start of a rig |
 | Six rigs | **Chosen.** Each runs a consecutive part of one of the two former sequences |
 | A first build of only the rigs' executables | Rejected. `voldrain` ends the longest chain, and was ready only 15 s before the last test executable |
-| `opt-level = 3` for the simulator | Not tried. Its crates are in the chain that decides the build's duration |
+| `opt-level = 3` for the simulator | Not tried at first. [Level 2](#less-cpu-time) was chosen later |
 | KVM for the guests | [Already rejected](guest-emulation.md) |
 
 The former run already linked each executable once. Only clippy and the build of `voldrain-kubernetes` were in sequence with the tests' build.
@@ -62,9 +62,9 @@ That test now has normal priority. The tests without a real clock are a job of t
 | Slowest rig | 437 to 629 | 676 |
 | End of all those jobs | 677 to 864 | 931 |
 
-**The goal of 900 s is missed, and the new order gained nothing in that run.** The wrong guess was that one test decided the duration. The jobs compete for the same cores, so the guests that started earlier, and the additional simulations, slowed
+**That run missed the goal of 900 s, and the new order gained nothing.** The wrong guess was that one test decided the duration. The jobs compete for the same cores, so the guests that started earlier, and the additional simulations, slowed
 everything else. The load average reached 376, and the machine may have had other work. Three tests failed, so the jobs that follow them did not run.
-The simulations are back at 12 at a time, and run under `SCHED_IDLE`. A shorter run needs less CPU time. KVM for the guests of the rigs and tests would save the most; it is [rejected](guest-emulation.md). A higher `opt-level` for the simulator is still not tried.
+The simulations are back at 12 at a time, and run under `SCHED_IDLE`. A shorter run needs less CPU time. KVM for the guests of the rigs and tests would save the most; it is [rejected](guest-emulation.md).
 
 On two shared cores, with the test executables of cb455f0f run one after another as `cargo test` does, 1,895 tests passed and none failed. The `cli` tests took 1,005 s and the reconciler's scenarios 1,000 s.
 The simulator's tests ran at nice 19 beside other work, and were stopped after about an hour: 310 of 347 had passed, and none had failed.
@@ -84,6 +84,20 @@ A run with nothing to compile took 716 s: 545 s with all cores busy, and then 17
 
 `large-clusters` now waits for `integrations` and for 24 free cores, and no longer for the simulations, which write to no disk and yield their cores at once. It had run on a quiet machine only because the simulations ended last.
 Running `integrations` beside `tests` would save about two more minutes. It was rejected, because both have tests that are judged by the latency of the one disk.
+
+With all of these, the first run from a fresh clone took **818 s** on a quiet machine (32 cores of a Xeon at 2.1 GHz, one virtual disk, steal not recorded). The tools and images were installed. One simulator test failed in it, for a cause in the product.
+
+| Job, in seconds | Before, with nothing to compile | After |
+|---|---|---|
+| Build | | 206 |
+| `tests`, and then `integrations` | 301 and 182 | 314 and 138 |
+| Simulations | 542 | 466 |
+| Guests | 452 | 408 |
+| Rigs | 209 to 510 | 181 to 473 |
+| `large-clusters` | 171 | 160 |
+| From the end of the build to the end | 713 | 612 |
+
+The critical path is now the build, `tests`, `integrations` and `large-clusters`. The last three mostly wait for the product's timers.
 
 ## On two cores
 
