@@ -92,7 +92,8 @@ Failure detection had 3,200 lines and 124 constants in 19 files, without unit te
 - **That failed links exclude a node.** They keep the replicas that targets still reach, so such a node must shed load too.
 - **A switchover needs the slow node's reports.** Behind a queue of 1 s they call the other members failed, and the targets leave only by the failover for failed links.
 - **That a drain should take back a shed replica that is its only destination,** to save a whole copy. With three nodes of ten retiring beside one at 3 Mbit/s, that paused a volume for 8.8 s. In the simulator, beside a node with a quarter of
-  the bandwidth that it needs, the drain raised the longest request from 46 ms to 12.7 s. It now copies the volume, and that request takes 0.18 s. The cost is the copy's time, for the volumes that have two replicas in a wave and the third shed. Upgrade groups leave none.
+  the bandwidth that it needs, the drain raised the longest request from 46 ms to 12.7 s. It now copies the volume, and that request takes 0.17 to 0.32 s with four of six seeds. With the other two, a second node saturated for 1.9 and 2.7 s
+  until it shed load, because the nine remaining nodes were nearly full. Placing the copy by load instead of by fill changed nothing in the case that was examined. The test's first limit of 1 s came from one lucky seed: it now applies to a fleet with room, and 5 s to the full one. The cost is the copy's time, for the volumes that have two replicas in a wave and the third shed. Upgrade groups leave none.
   An independent test found that the first version looped if the shedding node was the only schedulable one: it removed the new replica as a surplus one and added it again, 3,488 times in 25 s. A last resort is now never a surplus.
 - **Hosts on a slow machine** gain only what its node sheds.
 

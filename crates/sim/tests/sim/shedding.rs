@@ -144,15 +144,22 @@ fn drain_completes_beside_a_node_that_sheds_load() -> Outcome {
 
 #[test]
 fn drain_copies_a_volume_whose_only_destination_has_shed_it() -> Outcome {
-    let mut fleet = start_fleet(true)?;
-    fleet.set_capacity(0, 25);
-    fleet.offer_load(12)?;
-    fleet.world.drain(&[11, 10], true)?;
-    let latency = fleet.offer_load(10)?;
-    assert!(latency < seconds(1), "a request took {latency:?} during the drain");
-    assert_eq!([10, 11].map(|node| fleet.world.get_drain(node).unwrap().state), [NodeState::Retired; 2]);
-    fleet.world.uncordon(&[11, 10])?;
-    fleet.finish()
+    // With twice their demand, the nine remaining nodes are so full that a second one may have to shed load.
+    let cases = [(200, seconds(5)), (400, seconds(1))].map(|case| [0, 1].map(|seed| (case, seed)));
+    cases.concat().into_par_iter().try_for_each(|((percent, max_latency), seed)| {
+        let mut fleet = Fleet::start(Settings { allows_demotion: true, ..create_settings(seed) })?;
+        (0..NODE_COUNT).for_each(|node| fleet.set_capacity(node, if node == 0 { 25 } else { percent }));
+        fleet.offer_load(12)?;
+        fleet.world.drain(&[11, 10], true)?;
+        for _ in 0..10 {
+            let latency = fleet.offer_load(1)?;
+            assert!(latency < max_latency, "a request took {latency:?} at {percent}% with seed {seed}");
+            assert_eq!(fleet.get_counts(0).0, 0, "node 0 got a target at {percent}% with seed {seed}");
+        }
+        assert_eq!([10, 11].map(|node| fleet.world.get_drain(node).unwrap().state), [NodeState::Retired; 2]);
+        fleet.world.uncordon(&[11, 10])?;
+        fleet.finish()
+    })
 }
 
 #[test]
