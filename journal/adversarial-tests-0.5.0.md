@@ -99,3 +99,34 @@ These ran on the release build of 932d26bc, on four cores of an overloaded machi
 | A drain copies a volume whose only destination has shed it (1fde535e) | Three of ten nodes retired beside one at 3 Mbit/s, which was the only schedulable one | **A replica was added and removed every 77 ms,** with 3,500 events in each of two runs. That is fixed, and one further run had no loop. No build finished that drain in 25 s, each named its blockers, and 932d26bc had 17 I/O errors. With free nodes it took 3.5 s |
 | A restored leader waits for later nodes (f5858a65) | Nine restores and rebuilds of the store under load | No violation |
 | One window for a growing backlog (8a9f5921) | Two slow disks without demotion, with and without the deleted rule | One verdict with it, and none without it. That is too few runs for a conclusion |
+
+The audit runs from 932d26bc until the final check had 458 faults and 59 million requests in all.
+
+## The final check
+
+The release build of 83da346e ran in 14 clusters at once for five minutes, on 32 otherwise idle cores, with `--demotion --snapshots`. **It had no violation.** The seeds were new: 386324 to 386335, and 386340 and 386341 for two upgrades from 0.4.0.
+The clusters had 396 faults of all 46 kinds, 2,019 short stalls and 73 disks without power. Each of the 39 procedures ran at least once, and so did the 40 scenarios of the interfaces. The hosts completed 36.7 million reads and 8.9 million writes.
+No product code changed between that commit and aea3dcde, which was the last one when this was written.
+
+| Promise | Evidence |
+|---|---|
+| P1: an acknowledged write is on every in-sync replica, and is never lost | 239 reads of all blocks after a recovery, and 4,550 comparisons of replicas. Searches of the disks' files found all 423 blocks on enough disks |
+| P2: a read returns the latest acknowledged write | Every read was checked against the history, with 35,104 resent commands |
+| P3: a replica refuses older epochs | `deposed-target`, `stalled-epoch` and `forced-detach`, and 10 faults that held writes across epochs |
+| P4: a planned drain causes no error and no pause over 5 s | No I/O error in the whole run. The longest request took 0.27 s in the planned retirements, evacuations, moves and rollouts, and 2.7 s in a retirement under overload |
+| P5: labels are idempotent and survive restarts, and a drain completes or names its blockers | 1,320 comparisons of the labels, 9 named blockers, 29 rollouts and 6 deposed leaders |
+| Demotion loses no write to one faulty disk | At least 54,963 early writes. Five lagging replicas, which lacked up to 100 blocks, were each named by the leader and then met crashes |
+| A standing delta is the third copy | Two runs of `standing-delta`, and two of `loss-beside-delta` |
+| A snapshot is one instant, and never changes | 718 snapshots, and 1.3 million blocks read through clones and reverts |
+| A clone or a revert serves only its snapshot | Four reverts, and nine faults in mid fill |
+| Backups, restores, exports and imports are exact | Three backups, three exports, one restore and one import, under 11 rounds of faults |
+| One old, empty or damaged disk loses nothing | 16 replaced disks, 6 starts with a damaged file, and comparisons that counted 3,426 corrupt blocks and ended clean |
+| Congestion returns no wrong data | One round, with a congested host. No node shed load in it |
+| The rolling upgrade from 0.4.0 keeps the data and P4 | 12 upgraded nodes, with a longest request of 0.18 s |
+| A restored store loses no write | One rebuild from the nodes, and the scenarios of the interfaces |
+
+The check did not cover more than six nodes, TLS under load, S3, schedules, Kubernetes, Linux hosts, the client library, shards that move between threads, a disk that loses writes which it has not flushed, or any speed goal.
+[The audit's README](../crates/audit/README.md#not-checked) lists the rest.
+
+A `dev` build of 02d345e9 had run before, in five clusters on four overloaded cores. Its reports have 74 faults and 8.5 million requests, without a lost write or a wrong read, and a longest request of 4.6 s in a retirement under overload.
+Two of those clusters did not finish. One was ended for lack of time, without a report. In the other, an etcd member died of a SIGHUP whose sender is unknown, and the check then froze a second member, so no controller could lead.
