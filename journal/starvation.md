@@ -52,14 +52,14 @@ The same round trips extend the host's timeouts. `ss` also showed a timeout of 1
 | 750 volumes, 40 Mbit/s, a queue of 30 ms | 21 s | 22 s |
 
 In the second row, one command for each lane is already more than the queue holds. Two of its errors were reads after the limit had ended, probably on connections whose BBR estimate had fallen to 170 kbit/s and that the shorter timeouts would have replaced.
-In the third, the queue drops a fifth of the packets and still passes the small Keep Alive commands, so the host sees no congestion. Linux hosts have none of these rules.
+In the third, the queue drops a fifth of the packets and still passes the small Keep Alive commands, so the host sees no congestion. Linux hosts have none of these rules. [A later entry](dropping-queues.md) adds a rate limit for that case.
 
 ## What remains
 
 [The benchmarks](../docs/benchmarks.md#congestion) have the figures of the final code. The table above is of builds in between, and the host's first row predates a slower growth of its limit.
 
 - **A first burst still passes for a power loss**, as it did in 3 of 19 runs of all these builds at 12 Mbit/s with a long queue. The node's first feedback comes after the 200 ms in which its peers close their links. The two peers that receive its write know that it runs, and would have to tell the controller.
-- **Light requests leave a neighbour's bulk writes 16 to 21% of their rate** on a disk whose commit takes 2 ms. Beside light requests a window may fall to 64 KiB, and 85% of 340 MB/s need about 600 KiB in flight at that latency. A light write shares the link and the log's frames with those bytes, so [a larger window](link-congestion.md#commit-logs-and-bulk-writes) has to be weighed against its p99. A separate link and log for light writes would avoid that. Neither was tried here.
+- **Light requests leave a neighbour's bulk writes 16 to 21% of their rate** on a disk whose commit takes 2 ms. Beside light requests a window may fall to 64 KiB, and 85% of 340 MB/s need about 600 KiB in flight at that latency. A light write shares the link and the log's frames with those bytes, so [a larger window](link-congestion.md#commit-logs-and-bulk-writes) has to be weighed against its p99. A separate link and log for light writes would avoid that. [A later entry](bulk-writes.md) has the larger window.
 - **Three clusters on five cores** were short of CPU and bandwidth at once, and their goodput fell to 58%. The hosts' new limit may have engaged there, because Keep Alive commands were late everywhere. That was not isolated.
 - **The fault benchmark's goals were not confirmed on this code.** Eight nodes ran on five cores that were 85 to 99% busy with other work, with up to 11% steal. The slowest request and the control's were 533 (143) and 757 (245) ms for `power-loss`, whose failovers began after 0.30 to 0.33 s,
   405 (279) for `send-loss`, 363 (168) for `node-cut` and 767 (61) for `host-cut`. The goals are 400, 250, 750 and 1,200 ms.

@@ -11,5 +11,5 @@ CUBIC and DCTCP derive their rate from a window of at least one segment, so they
 **Rejected.** Reno for every connection would override the operator's choice, and all benchmarks ran with BBR. Reno alone also left the pause during the congestion at 21 s.
 
 **Limits.** The check runs only when the process sends on that connection. A unit test covers the condition, and no test in CI makes BBR collapse.
-Without the rule, four of six runs had one to three such errors or a pause of over 20 s that ended long after the limit.
-With it, none of five did.
+Without the rule, five of nine runs had one to three I/O errors, or a pause of over 20 s that ended long after the limit.
+With it, none of eleven did. Those all had the host's rate limit too, as four of the nine had.
