@@ -33,7 +33,7 @@ other nodes, 20 s before. The new build had no bound of 1.5 s yet, which these s
 
 The earlier stalls themselves failed a node over in five of six cases with 932d26bc, and in one of six with the new build, which has no history for the first of them either. A stall of 250 ms delays a heartbeat by 150 to 250 ms, so the tolerance is near the limit for one of 430 ms.
 
-**A false failover costs little.** It did not lengthen the pause: the hosts were served sooner than if they had waited for the node. The node's 90 replicas then caught up by copying 0.2 to 0.5 MB. On 150 machines the longest reported pause of the 187 failovers was 785 ms.
+**A false failover costs little.** In six of eight runs the hosts were served sooner than the 550 ms that waiting for the node took, and in one later. The node's 90 replicas then caught up by copying 0.2 to 0.5 MB. On 150 machines the longest reported pause of the 187 failovers was 785 ms.
 The real cost is that those volumes have one copy fewer until the catch-up ends, which matters most in a wave. A large fleet has stalls far more often than power losses, so it gets the slower detection, which stays well inside the promise of 5 s.
 
 ## Failovers that remain
@@ -47,4 +47,4 @@ A stall of 250 ms also passed for packet loss twice in these runs, because its r
 
 ## Wrong guess
 
-- That a false failover lengthens the pause. With 30 nodes it shortened it.
+- That a false failover lengthens the pause. With 30 nodes it usually shortened it.
