@@ -317,7 +317,7 @@ With demotion a failover need not drop any, because the next target can demote t
 
 The agent aborts the connections after a quarter of its threshold if other nodes serve all that node's volumes, so that it does not wait longer than the leader.
 
-The goal is missed in the measurement. These are the pauses of fio in an emulated guest, three for each case, with a test build on six cores that also ran other tests. The guest reached only 60 to 100 IOPS.
+The first measurement missed the goal. These are the pauses of fio in an emulated guest, three for each case, with a test build on six cores that also ran other tests. The guest reached only 60 to 100 IOPS.
 
 | ms | Linux 6.1 | Linux 6.12 |
 |---|---|---|
@@ -328,6 +328,16 @@ The goal is missed in the measurement. These are the pauses of fio in an emulate
 
 What stands in the way is the sum of the detection, which takes 300 to 400 ms, and of the rest of a failover, which took 145 to 215 ms in this guest. Nine of the twelve aborts came when a Keep Alive was 238 to 456 ms old. The other three came after 0.9 to 1.4 s,
 probably because the load had extended the timeout. A shorter detection would move targets in the ordinary stalls of noisy machines. The rule has not run on such machines.
+
+**On an idle machine the goal is nearly met.** A release build of 83da346e ran the same test in four guests at once on 32 AMD EPYC cores, at about 300 IOPS each. Three or four of the 24 freezes exceeded 450 ms.
+
+| ms, two runs of three trials | Linux 6.1 | Linux 6.12 |
+|---|---|---|
+| A frozen target, median and worst | 411, 432; 375, 420 | 393, 446; **456**, **477** |
+| The same with an idle volume | 381 to **458** | 359 to 439 |
+| A killed target, worst | 162 | 170 |
+
+The rest is the detection's 300 to 400 ms, which depends on the phase of the heartbeat. On machines that stall it is [longer by design](stall-or-power-loss.md).
 
 A node that stalls repeatedly for less than that loses its targets by switchovers, which copy nothing.
 
