@@ -2,7 +2,7 @@
 
 **Problem.** Demotion hides a slow replica within milliseconds, so some rules that hasten a verdict might be unnecessary. [Load shedding](load-shedding.md#which-heuristics-remain) replaced the first of them. This entry tests the rest by removal.
 
-**Answer.** Only one more rule was deleted. The fault benchmark with 4 KiB requests meets its goal without six of the rules for slow disks, but a test or another workload needs most of them.
+**Answer.** Only one more rule was deleted. The fault benchmark with 4 KiB requests meets its goal without seven of the rules for slow disks, but a test or another workload needs most of them. With large writes, `slow-disk` misses its goal.
 
 ## Method
 
@@ -45,5 +45,10 @@ An independent run at 600 IOPS on that machine had a verdict for one of two faul
 | The target's report of a slow member | Volumes without demotion, in a test of the replicator that was not run without it |
 | The critical backlog in a catch-up | Nothing that was run, because the benchmark has no slow disk during a catch-up. Kept, because it bounds the wait of a volume without demotion there |
 | Noise, and the exemption of a saturated shard | No test that was run. Kept, because they prevent verdicts on noisy or overloaded machines, which a quiet benchmark cannot show, and every run on real machines had them |
+
+**`slow-disk` misses its goal with large writes at a higher load.** After the deletion, one run of 83da346e with 16 nodes and the default mix took 938 ms on the idle machine, against a goal of 500 ms. The verdict came after 1.2 s, and the targets then switched over.
+A pre-release 0.3.0 took 820 ms under a higher load. That case was not run with the deleted rule, which was meant for such a disk, **so the deletion may have contributed.** To find out, run `bench patch-cycle --nodes 16 --scenario fault --fault slow-disk` with and without 8a9f5921.
+
+Counted over 17 files without their unit tests and without load shedding, failure detection now has 3,119 lines and 120 constants.
 
 What stands in the way of a much smaller detector is that demotion masks neither a target's own node nor a volume that has it off, and that the health gate must name a slow disk even if no host waits for it.

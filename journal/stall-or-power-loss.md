@@ -36,6 +36,8 @@ The earlier stalls themselves failed a node over in five of six cases with 932d2
 **A false failover costs little.** In six of eight runs the hosts were served sooner than the 550 ms that waiting for the node took, and in one later. The node's 90 replicas then caught up by copying 0.2 to 0.5 MB. On 150 machines the longest reported pause of the 187 failovers was 785 ms.
 The real cost is that those volumes have one copy fewer until the catch-up ends, which matters most in a wave. A large fleet has stalls far more often than power losses, so it gets the slower detection, which stays well inside the promise of 5 s.
 
+On a quiet network the new rule costs nothing: [the fault benchmark](../docs/benchmarks.md#faults) meets its four goals. Its first three runs of each fault alone used b593ebc6 with switches for [removing heuristics](remaining-heuristics.md), all unused, and the others 83da346e.
+
 ## Failovers that remain
 
 - **A first stall on a quiet fleet**, or soon after an election, because a new leader has no history.
