@@ -10,10 +10,10 @@ costs a commit for each volume. So the leader takes the late member out of sync 
 
 | Goal | Result | Evidence |
 |---|---|---|
-| In a stall of 300 ms, at most 3% of the requests take over 10 ms on volumes with only a replica there | Met: at most 0.4% in 24 runs | [Eight cases, three runs each](#a-demotion-that-is-due-in-the-past) |
-| None of them takes over 30 ms | Met in 23 runs. **Missed in one, with 64 ms**, for a disk and 64 KiB. The cause is unknown | The same |
-| At most 5% on volumes whose target has the stalled disk | Met: at most 1.9% in 12 runs | The same |
-| A healthy cluster pays at most 3% more CPU | Met: 1.2, 2.7 and 1.3% | [Three runs](#the-cost-in-a-healthy-cluster) |
+| In a stall of 300 ms, at most 3% of the requests take over 10 ms on volumes with only a replica there | Met: at most 1.0% in 48 runs | [Eight cases, three runs each on two builds](#a-demotion-that-is-due-in-the-past) |
+| None of them takes over 30 ms | Met in all 24 runs of the later build, with at most 18 ms. **One of the 24 on the earlier build had 64 ms,** for a disk and 64 KiB. Its cause is unknown, and no later change aimed at it | The same |
+| At most 5% on volumes whose target has the stalled disk | Met: at most 1.9% in 24 runs | The same |
+| A healthy cluster pays at most 3% more CPU | Met: 0.4 to 2.7% | [Six runs](#the-cost-in-a-healthy-cluster) |
 | Standing deltas add at most 2 s to a wave at full size | They added 1.5 s to the retirement. **The whole wave took 2.4 s longer.** The rest was in the drain and the catch-up. Two waves with demotion differed by 13 s, so one pair cannot settle it | [One pair of runs on 300 machines](full-size-second-run.md#findings) |
 | The memory of all windows is bounded for each node | Met: the backlogs stop growing at an eighth of `buffer_memory` in all, and at a quarter no member stays demoted | `backlogs_of_all_volumes_of_a_shard_share_one_memory_limit` and `full_window_blocks_writes_until_the_demoted_member_catches_up` |
 | At its budget's limit the leader serves 1,000 nodes, and no demotion writes to the store | 200,000 grants and the heartbeats take 0.49 s of each second, with no transaction. That is the reconciler alone. **With sockets it is not shown:** 300 real nodes took 0.41 to 0.75 of the event loop's core | [The leader's load](leader-load.md), [on 300 machines](full-size-second-run.md#findings), and `grant_and_readmission_change_no_record` |
@@ -291,17 +291,31 @@ Each cell has the share of the requests in a stall that took over 10 ms, and the
 
 Outside the stalls, one request of a volume with only a replica there took 33 ms, in a run whose control without any stall had 40 ms.
 
-The waits late in a stall, when the window is full, are gone. Two kinds remain, and neither cause was measured:
+83da346e then ran in the same way, with at most 0.2% steal, and with ten stalls for a disk and 64 KiB:
 
-- One run had four writes of 34 to 64 ms, which began 52 to 153 ms into a stall. No bystander took over 7 ms in that run.
-- A few writes of volumes whose target has the stalled disk wait for the whole stall, before and after the change. From the code, the probable cause is a replica move: that node cannot save the new record, so its requests name an old membership and are refused.
+| Stall, and volumes | Without a wave | In mid wave |
+|---|---|---|
+| A process; only a replica there | 0.8, 0, 0.1%; 18, 7, 14 | 1.0, 0, 0%; 17, 8, 8 |
+| The same with 64 KiB | 0, 0, 0%; 9, 9, 9 | 0, 0, 0%; 8, 9, 8 |
+| A disk; only a replica there | 0.5, 0, 0%; 17, 9, 8 | 0.3, 0, 0%; 17, 8, 9 |
+| The same with 64 KiB | 0.1, 0.1, 0%; 12, 11, 10 | 0.5, 0, 0.1%; 14, 14, 12 |
+| A disk; the target there | 0.7, 0, 0%; 15, 9, 8 | 1.4, 0, 0%; 22, 8, 8 |
+| The same with 64 KiB | 0.7, 0.6, 0.1%; 41, 308, 175 | 1.3, 0, 0.2%; 16, 10, 12 |
+
+One run again had a longer request outside the stalls, of 35 ms, as did its bystanders and its control.
+
+The waits late in a stall, when the window is full, are gone. Two kinds remain:
+
+- One run of the first table had four writes of 34 to 64 ms, which began 52 to 153 ms into a stall. No bystander took over 7 ms in that run. The cause is unknown, and 60 further stalls of that kind did not show it.
+- **A volume whose target has the stalled disk waits for the whole stall if a replica move begins at that time.** All four volumes that waited over 100 ms in the second table had begun one within 60 ms of the stall's start, and only that node had refused requests.
+  From the code, the node cannot save the new record, so its requests name an old membership. A grant for an old membership is one of the design's wrong variants.
 
 ## The cost in a healthy cluster
 
 Eight nodes on the same machine served 240 volumes on tmpfs at 22,000 IOPS, while the setting changed in the order on, off, off, on, twice. In three runs the nodes' CPU for each request was 3.9, 3.1 and 2.6% higher with demotion,
 at about 116 µs. The first interval of each run was on, and the most expensive. The second half of each run alone gives 2.8, 1.7 and 0.1%. So the cost was near the goal of 3%, and not clearly below it.
 
-A profile put about 2% of a node's time into the search for a late member, which ran twice in each step and passed over the members up to three times. With one search of one pass, and a warm-up of 5 s, three runs gave **1.2, 2.7 and 1.3%**, at about 119 µs.
+A profile put about 2% of a node's time into the search for a late member, which ran twice in each step and passed over the members up to three times. With one search of one pass, and a warm-up of 5 s, three runs gave **1.2, 2.7 and 1.3%**, at about 119 µs. Three more with 83da346e gave 1.4, 1.5 and 0.4%.
 Intervals with the same setting differ by up to 4%, and the earlier build was not run with the warm-up, so the change's own share of that gain is not established.
 
 ## A stalled target
