@@ -17,7 +17,7 @@ costs a commit for each volume. So the leader takes the late member out of sync 
 | Standing deltas add at most 2 s to a wave at full size | They added 1.5 s to the retirement. **The whole wave took 2.4 s longer.** The rest was in the drain and the catch-up. Two waves with demotion differed by 13 s, so one pair cannot settle it | [One pair of runs on 300 machines](full-size-second-run.md#findings) |
 | The memory of all windows is bounded for each node | Met: the backlogs stop growing at an eighth of `buffer_memory` in all, and at a quarter no member stays demoted | `backlogs_of_all_volumes_of_a_shard_share_one_memory_limit` and `full_window_blocks_writes_until_the_demoted_member_catches_up` |
 | At its budget's limit the leader serves 1,000 nodes, and no demotion writes to the store | 200,000 grants and the heartbeats take 0.49 s of each second, with no transaction. That is the reconciler alone. **With sockets it is not shown:** 300 real nodes took 0.41 to 0.75 of the event loop's core | [The leader's load](leader-load.md), [on 300 machines](full-size-second-run.md#findings), and `grant_and_readmission_change_no_record` |
-| A stalled target pauses a Linux host for at most 450 ms | **Missed:** medians of 567 to 923 ms. The detection alone takes 300 to 400 ms | [A stalled target](#a-stalled-target) |
+| A stalled target pauses a Linux host for at most 450 ms | About 400 ms on an idle machine, and **up to 477** in 24 trials. A busy machine had medians of 567 to 923 ms. The detection alone takes 300 to 400 ms | [A stalled target](#a-stalled-target) |
 | Targets leave a node that stalls repeatedly | Met | The reconciler's `repeated_stalls` scenarios |
 | It is on by default after the upgrade, and `set volume`, manifests and the StorageClass turn it off | Met. The StorageClass's parameter is tested only as far as its parsing | `demotion_is_allowed_only_once_every_node_is_upgraded` and `command_and_manifest_turn_demotion_off` |
 | `get volumes`, the page and the metrics show lagging members | Met. The metrics only counted demotions until `voldrain_replicas_lagging` was added | `write_beside_a_frozen_replica_survives_the_crash_of_the_target`, and a test of the page with an altered response |

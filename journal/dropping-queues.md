@@ -54,7 +54,7 @@ A build that still had the nodes' signal ran three more times:
 
 - At 12 Mbit/s behind a long queue it paused for 5.1, 7.8 and 9.0 s. The last run had 62 failovers, which is one node's targets and probably the known first burst.
 - A node lost its power during the congestion at 24 Mbit/s. Its 64 to 66 targets failed over, the worst pause was 3.6 to 4.1 s, and no request failed.
-- With two nodes limited inbound for 30 s, none of the three runs had reported when it was stopped after 100 s. The benchmark reports only once every volume is healthy. The cause was not found.
+- With two nodes limited inbound for 30 s, none of the three runs had reported when it was stopped after 100 s. The benchmark reports only once every volume is healthy. One run of 83da346e with a longer timeout reported after 126 s, with a worst pause of 4.0 s and no failover or error. Its nodes had shed load in eight steps, and each step takes 20 s to be taken back.
 
 ## What stands in the way
 

@@ -2,6 +2,25 @@
 
 [The manual](../docs/benchmarks.md) has the latest figure of each benchmark. This entry keeps the fuller tables from which it took them, with the comparisons against earlier releases and the runs that were not repeated for 0.5.0.
 
+## The patch cycle on one machine
+
+Each release ran this three times in turn, on a virtual machine with 32 AMD EPYC cores and tmpfs. The load is the design load of 30 nodes, and used 88 to 92% of the CPU. Both were built with `cargo build --release`, and 0.5.0 is the pre-release build dfaa748b.
+
+```sh
+voldrain bench patch-cycle --nodes 30 --layout uneven --dir /dev/shm --closed-ports --mix small --iops 200000 \
+    --away 10s --seed 91 --no-control
+```
+
+| Each run, in order | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Worst pause, ms | **236**, 34, 39 | **54**, 32, 33 |
+| Write p50, ms | 5.3, 4.1, 5.3 | 3.0, 2.8, 3.2 |
+| Write p99, ms | 750, 14, 18 | 15, 13, 15 |
+| Catch-up, s | 2.8, 1.2, 1.5 | 1.0, 0.8, 1.0 |
+| CPU steal, % | 1.1, 0.2, 2.4 | 0.2, 0.1, 0.3 |
+
+Every run completed 206,000 to 208,000 IOPS, probes included, without a failover or an I/O error. Each release missed the goal of 50 ms once. The ranges of their pauses overlap, and 0.4.0 had more steal in two runs.
+
 ## Faults
 
 As root, this gives each daemon a network namespace and a disk, and injects a fault for 30 s, alone or with `--scenario fault-mid-wave`. `--help` lists the faults, and `--binary` runs the daemons of another release. A verdict on any other node fails the run.

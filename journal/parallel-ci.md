@@ -85,7 +85,7 @@ A run with nothing to compile took 716 s: 545 s with all cores busy, and then 17
 `large-clusters` now waits for `integrations` and for 24 free cores, and no longer for the simulations, which write to no disk and yield their cores at once. It had run on a quiet machine only because the simulations ended last.
 Running `integrations` beside `tests` would save about two more minutes. It was rejected, because both have tests that are judged by the latency of the one disk.
 
-With all of these, the first run from a fresh clone took **818 s** on a quiet machine (32 cores of a Xeon at 2.1 GHz, one virtual disk, steal not recorded). The tools and images were installed. One simulator test failed in it, for a cause in the product.
+With all of these, the first run from a fresh clone took **818 s** on a quiet machine (32 cores of a Xeon at 2.1 GHz, one virtual disk, steal not recorded). The tools and images were installed. One new simulator test failed in it, and [was replaced](load-shedding.md). The next fresh clone passed in 869 s, of which the build took 239, and a run with nothing to compile passed in 633 s.
 
 | Job, in seconds | Before, with nothing to compile | After |
 |---|---|---|

@@ -196,7 +196,7 @@ The machine was noisy: the runs with an asterisk had 1 to 4% steal, and the thre
 | 1 MiB reads, MiB/s | 1,029, 948, 983 | 1,219, 1,040, 1,588 | 1,393, 1,350, 1,418 | 1.24, 1.42; 1.28 | Met |
 | 1 MiB writes | 554, 643, 677 | 880, 673, 1,101 | 999, 906, 1,178 | 1.37, 1.55; 1.39 | Met |
 | Skewed durable writes, times SPDK | | **0.9 to 1.3** in [an earlier build](#with-a-limit-of-55-on-a-thread) | | 2 | Not run again. [The earlier comparison](engine-goals.md#against-spdk) has the limits |
-| A commit log on a busy volume, and a bulk writer beside light requests | | | | 1.5 times; 85% | [The benchmarks](../docs/benchmarks.md#overload) have the figures, and [link-congestion.md](link-congestion.md#commit-logs-and-bulk-writes) the limits |
+| A commit log on a busy volume, and a bulk writer beside light requests | | | | 1.5 times; 85% | [The benchmarks](../docs/benchmarks.md#overload) have the figures, and [bulk-writes.md](bulk-writes.md) the limits |
 
 **One volume's 4 KiB reads are worse than before.** The previous packaged build had 1.19. The plain build had equalled 0.4.0 an hour earlier on a quiet machine, with the change to the sending thread. That change costs these reads 2 to 7% on EPYC, and gains 20% on the Xeon. The rest of the difference is unexplained, and may be this run's steal.
 
